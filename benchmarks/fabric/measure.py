@@ -5,7 +5,7 @@
     benchmarks/fabric/measure.py --watch hosts --idle gray
     benchmarks/fabric/measure.py --background 1e-5 --seconds 3600 incast
 
-Run it as root, by a Python that has NumPy and the Graywire to be measured. It needs nftables and FRR.
+Run it as root, by a Python that has NumPy and the Graywire to be measured. It needs FRR, Clang and libbpf.
 The exit status is 0 if every promise held, 1 if one did not, and 2 if nothing could be measured.
 
   gray, dead       An access link loses 0.5% one way, or everything both ways

@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from statistics import median
 
-from fabric.counters import SAMPLE_S
 from fabric.shape import Link, link_of
 from fabric.waiting import happens
-from fabric.wire import LOST, MET, Loss
+from fabric.wire import LOST, Loss
 from session import Fault, Finding, Session, Setup
 
 LIMIT_MS, LAST_MS, LIMIT_COST = 200, 1000, 1.15
@@ -54,11 +53,9 @@ def strike(session: Session, ways: Sequence[str], stages: Sequence[Loss], second
     for loss in stages[:-1]:
         wire.set_loss(ways, loss)
         time.sleep(STAGE_S)
-    began, applied = wire.set_loss(ways, stages[-1])
+    onset, _ = wire.set_loss(ways, stages[-1])
     time.sleep(seconds)
     ended, fault.ended = wire.set_loss(ways, None)
-    # The fault began within one sample of the first frame that met its rule.
-    onset = max(began, min([applied, *counters.moves([MET], began, applied)]) - SAMPLE_S)
     verdicts = [it for it in session.verdicts() if fault.began < it[0] < ended]
     firsts = (
         min((at for at, it in verdicts if it == link), default=math.inf) for link in fault.links

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import time
+from pathlib import Path
 
 from fabric.agents import Agents, processor_s
 from fabric.shape import Link
@@ -14,6 +15,11 @@ LIMIT_BUSY, LIMIT_IDLE = 0.01, 0.03
 #: The brief's step puts over 50,000 frames on each link in 1.2 s.
 BUSY_FRAMES_PER_S = 42_000
 SEGMENTS, SEGMENT_BYTES, UDP_SEGMENT = 42, 1400, 103
+
+
+def _frames(node: Namespace) -> int:
+    lines = Path(f"/proc/{node.pid}/net/dev").read_text().splitlines()[2:]
+    return sum(int(it.replace(":", " ").split()[10]) for it in lines)
 
 
 def cost(ports: int, mtu: int, is_busy: bool, seconds: float, options: list[str]) -> Finding:
@@ -47,10 +53,14 @@ def cost(ports: int, mtu: int, is_busy: bool, seconds: float, options: list[str]
             return spent / (time.monotonic() - began) / 2
 
         share_for(1)
+        before = _frames(nodes["a"])
         share, false = share_for(seconds), len(agents.verdicts())
+        frames = (_frames(nodes["a"]) - before) / seconds / ports
     text = (
         f"an agent with {ports} {'busy' if is_busy else 'idle'} ports takes {share:.1%} of a core,"
     )
+    # An agent that is short of time sends fewer probes, which would flatter its cost.
+    sending = "" if is_busy else f", for {frames:.0f} frames a second"
     promises = {"a port": share / ports <= (LIMIT_BUSY if is_busy else LIMIT_IDLE)}
     promises |= {"one core": share < 0.95, "false": not false}
-    return Finding(f"{text} which is {share / ports:.2%} a port; false {false}", promises)
+    return Finding(f"{text} which is {share / ports:.2%} a port{sending}; false {false}", promises)

@@ -3,14 +3,13 @@
 import contextlib
 import math
 import os
-import socket
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from fabric.agents import Agents, Line, processor_s
-from fabric.counters import NETLINK_NETFILTER, Counters
+from fabric.counters import Counters
 from fabric.job import Job, Work
 from fabric.network import Fabric
 from fabric.shape import Link
@@ -58,8 +57,7 @@ class Session(contextlib.ExitStack):
         with contextlib.ExitStack() as stack:
             fabric.wait_for_routes()
             self.agents = Agents(stack, fabric.nodes, watched, setup.agent_options, setup.each_line)
-            netlink = fabric.wire.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_NETFILTER)
-            self.counters = Counters(stack, netlink)
+            self.counters = Counters(stack, fabric.wire)
             self.job = Job(stack, fabric, setup.work)
             self.began, self._idle_before = time.monotonic(), _idle_s()
             self.step_s = math.inf

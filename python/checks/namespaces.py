@@ -12,10 +12,12 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 NEEDS = "needs the privilege to make network namespaces (root), and the ip and nft commands"
 
@@ -59,17 +61,21 @@ class Place:
     def nft(self, *lines: str) -> None:
         self.run("nft", "-f", "-", input="\n".join(lines))
 
-    def socket(self, family: int, kind: int, protocol: int = 0) -> socket.socket:
-        """A new socket here, for this process to use."""
+    def call(self, function: Callable[..., T], *arguments: object) -> T:
+        """Calls it on a thread of this process that is here."""
 
-        def make() -> socket.socket:
+        def enter() -> T:
             with open(f"/proc/{self.pid}/ns/net") as there:
                 if ctypes.CDLL(None, use_errno=True).setns(there.fileno(), 0):
                     raise OSError(ctypes.get_errno(), "setns")
-            return socket.socket(family, kind, protocol)
+            return function(*arguments)
 
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(make).result()
+            return thread.submit(enter).result()
+
+    def socket(self, family: int, kind: int, protocol: int = 0) -> socket.socket:
+        """A new socket here, for this process to use."""
+        return self.call(socket.socket, family, kind, protocol)
 
     def connect(self, own: str, other: "Place", theirs: str, mtu: int = 1500) -> None:
         """Joins a new interface, `own`, to `other`'s new interface `theirs`. Both are left down."""

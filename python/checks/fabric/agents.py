@@ -18,7 +18,8 @@ from namespaces import Namespace
 from .shape import Link
 from .waiting import wait_for
 
-GRAYWIRE = Path(sys.executable).with_name("graywire")
+#: `AGENT_PROGRAM` names another build, to compare agents under one job.
+GRAYWIRE = os.environ.get("AGENT_PROGRAM") or Path(sys.executable).with_name("graywire")
 
 
 @dataclass(frozen=True)
