@@ -24,7 +24,8 @@ MEASURE = Path(__file__).parents[2] / "benchmarks" / "fabric" / "measure.py"
 GRAY, BOTH = Loss(0.02), {"swu0", "swu1"}
 
 pytestmark = pytest.mark.skipif(
-    not (namespaces.available() and routers.DAEMONS.exists()), reason=f"{namespaces.NEEDS}, and FRR"
+    not (namespaces.available() and routers.DAEMONS.exists() and Path("/usr/include/bpf").exists()),
+    reason=f"{namespaces.NEEDS}, FRR, Clang and libbpf's headers",
 )
 
 
@@ -41,6 +42,18 @@ class Pair(Fabric):
     def comes_to_use(self, ports):
         wait_for(f"both leaves use {ports}", lambda: self.hops() == (ports, ports))
 
+    def detours(self, leaf):
+        """The ports of each of the agent's own routes."""
+        routes = json.loads(self.nodes[leaf].run("ip", "-json", "route", "show", "proto", "zebra"))
+        return {it["dst"]: {hop["dev"] for hop in it.get("nexthops", [it])} for it in routes}
+
+    def pause_routing(self):
+        for node in self.nodes.values():
+            for pid in node._residents():
+                with contextlib.suppress(OSError):
+                    if Path(f"/proc/{pid}/comm").read_text().strip() in ("zebra", "bgpd"):
+                        os.kill(pid, signal.SIGSTOP)
+
     def is_out(self, node, port):
         (link,) = json.loads(self.nodes[node].run("ip", "-json", "link", "show", port))
         return link["operstate"] == "TESTING"
@@ -56,8 +69,27 @@ def pair():
 def test_both_leaves_route_around_a_gray_uplink_until_it_is_mended(pair, ways):
     pair.wire.set_loss(ways, GRAY)
     pair.comes_to_use({"swu0"})
+    wait_for("FRR has taken over", lambda: not pair.detours("l0") and not pair.detours("l1"))
+    pair.comes_to_use({"swu0"})
     pair.wire.set_loss(ways, None)
     pair.comes_to_use(BOTH)
+
+
+@pytest.mark.parametrize("end", ["mended", signal.SIGKILL, signal.SIGSTOP])
+def test_both_leaves_make_detours_before_their_daemons_act_and_leave_none_behind(pair, end):
+    pair.pause_routing()
+    pair.wire.set_loss(["d_l0p1"], GRAY)
+    for leaf, far_host in (("l0", "10.1.1.0/24"), ("l1", "10.1.0.0/24")):
+        wait_for("it has a detour", lambda a=leaf, b=far_host: pair.detours(a).get(b) == {"swu0"})
+    if end == "mended":
+        pair.wire.set_loss(["d_l0p1"], None)
+    else:
+        pair.agents.processes["l0"].send_signal(end)
+    try:
+        wait_for("they are gone", lambda: not pair.detours("l0") and not pair.detours("l1"))
+    finally:
+        pair.agents.processes["l0"].send_signal(signal.SIGCONT)
+    assert pair.hops() == (BOTH, BOTH)
 
 
 def test_a_spine_follows_its_leaf_though_their_link_is_dead(pair):

@@ -1,7 +1,8 @@
 // Alternate marking (RFC 9341) for one hop. src/linux/colours.rs loads it, and scripts/build-bpf compiles it.
 //
 // Best-effort IP frames leave with one of two unassigned DSCPs, their colour. Each end counts frames by
-// colour, and the receiver puts the DSCP back to 0. No program here ever drops or redirects a frame.
+// colour, and the receiver puts the DSCP back to 0. No program here drops or redirects a frame,
+// but for the agents' own probes, which cost least if they end here.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <bpf/bpf_endian.h>
@@ -11,6 +12,8 @@
 #define FIRST_DSCP 5
 #define SECOND_DSCP 7
 #define NEXT (-1) /* TCX_NEXT: other programs and filters still run. */
+#define DROP 2    /* TCX_DROP */
+#define PROBE 0x88b6
 #define DSCP 0x3f
 #define UNMARK 0x80
 #define TX_BUSY 0x10
@@ -26,9 +29,11 @@ struct port {
 // Written here, in the same slot.
 struct counts {
     __u32 sent[2], received[2];
-    __u32 uncounted; /* Coloured buffers that arrived holding an unknown number of frames. */
-    __u32 clashes;   /* Frames that had one of the two DSCPs before they could be marked. */
+    __u32 probes;
+    __u32 mishaps; /* Two counts, of which only changes matter. A carry just excuses one round. */
 };
+#define CLASH 1             /* A frame that had one of the two DSCPs before it could be marked. */
+#define UNCOUNTED (1 << 16) /* A coloured buffer that arrived holding an unknown number of frames. */
 
 #define TABLE(name, kind, entries)        \
     struct {                              \
@@ -104,7 +109,7 @@ SEC("classifier") int mark(struct __sk_buff *skb) {
     struct port *port = find(skb->ifindex, &count);
     if (!port || skb->vlan_present || read_frame(skb, &frame)) return NEXT;
     int dscp = dscp_of(frame.start);
-    if (is_colour(dscp)) __sync_fetch_and_add(&count->clashes, 1);
+    if (is_colour(dscp)) __sync_fetch_and_add(&count->mishaps, CLASH);
     // A NIC discards flooded and multicast frames that its host does not want, which is not loss.
     __u8 *to = port->only_to;
     int is_wanted = !(to[0] | to[1] | to[2]) ||
@@ -141,15 +146,26 @@ SEC("tp_btf/net_dev_xmit") int refused(__u64 *args) {
     return 0;
 }
 
+// Only a frame to the nearest bridge cannot have come from beyond the link.
+static __always_inline int is_probe(struct frame *frame) {
+    __u8 *to = frame->to;
+    return frame->start.type == bpf_htons(PROBE) && to[0] == 0x01 && to[1] == 0x80 && to[2] == 0xc2 &&
+           !to[3] && !to[4] && to[5] == 0x0e;
+}
+
 SEC("classifier") int unmark(struct __sk_buff *skb) {
     struct counts *count;
     struct frame frame;
     struct port *port = find(skb->ifindex, &count);
     if (!port || skb->vlan_present || read_frame(skb, &frame)) return NEXT;
+    if (is_probe(&frame)) {
+        __sync_fetch_and_add(&count->probes, 1);
+        return DROP;
+    }
     int dscp = dscp_of(frame.start);
     if (!is_colour(dscp)) return NEXT;
     __u32 frames = skb->gso_size ? skb->gso_segs : 1;
-    if (!frames) __sync_fetch_and_add(&count->uncounted, 1);
+    if (!frames) __sync_fetch_and_add(&count->mishaps, UNCOUNTED);
     __sync_fetch_and_add(&count->received[dscp == SECOND_DSCP], frames);
     if (port->flags & UNMARK && is_leased(UNMARK_NS)) toggle(skb, frame.start, dscp);
     return NEXT;

@@ -36,6 +36,7 @@ mod switches;
 mod uplinks;
 mod watched;
 
+pub use budget::{Budget, Spending};
 pub use daemon::{Config, run};
 pub use linux::colours::MAX_PORTS;
 #[doc(hidden)]
@@ -44,8 +45,9 @@ pub use message::{
     Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission,
     Withdrawal, read_key,
 };
-pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
+pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, Speed, TICK};
 use process::{fresh, log};
 pub use submission::{DEFAULT_PORT, resolve, submit};
 pub use switches::SwitchesConfig;
+pub use uplinks::Digest;
 pub use watched::STATE_BYTES;

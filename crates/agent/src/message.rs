@@ -16,6 +16,8 @@ use graywire_gnmi::{Ground, HostCounts};
 use graywire_wire::{Key, LinkFault};
 use serde::{Deserialize, Serialize};
 
+use crate::Digest;
+
 const VERSION: u8 = 2;
 const PURPOSE: &str = "agent message";
 /// No packet is longer.
@@ -63,6 +65,8 @@ pub struct Query {
     pub wants_card: bool,
     /// Whether it has chosen to take the link out of routing. Agents of `7b8df9d9` leave this off.
     pub is_out: bool,
+    /// Where its router can no longer lead, until the routing daemons know. They leave this off too.
+    pub warning: Option<Digest>,
 }
 
 /// The answer to a [`Query`].
@@ -198,8 +202,8 @@ impl Message {
         let (tag, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u16::from_le_bytes(*length).into())?;
         let is_authentic = u64::from_le_bytes(*tag) == key.tag(PURPOSE, &[body]);
-        // A last field that the sender does not know of is zero.
-        is_authentic.then(|| postcard::from_bytes(&[body, &[0]].concat()).ok())?
+        // The last fields, if the sender does not know of them, are zero.
+        is_authentic.then(|| postcard::from_bytes(&[body, &[0; 2]].concat()).ok())?
     }
 }
 

@@ -10,3 +10,8 @@ pub(crate) fn log(text: std::fmt::Arguments<'_>) {
 pub(crate) fn fresh() -> std::io::Result<u64> {
     getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
 }
+
+/// The processor time that this thread has used.
+pub fn thread_time() -> std::time::Duration {
+    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Into::into).unwrap_or_default()
+}

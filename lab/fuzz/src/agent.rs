@@ -1,6 +1,8 @@
 //! The agent's parser, and the port behind it.
 
-use graywire_agent::{Address, Colouring, Counts, Device, Message, Port, PortConfig, Query, Sent};
+use graywire_agent::{
+    Address, Colouring, Counts, Device, Message, Port, PortConfig, Query, Sent, Speed,
+};
 
 use crate::tape::Tape;
 
@@ -63,7 +65,10 @@ impl Device for AnyNic {
     fn only_to(&self) -> Option<[u8; 6]> {
         None
     }
-    fn speed(&self) -> Option<u64> {
-        None
+    fn speed(&self) -> Speed {
+        Speed {
+            bits_per_s: Some(u64::from(self.0.frames) << 8),
+            is_own: self.0.discards.is_multiple_of(2),
+        }
     }
 }

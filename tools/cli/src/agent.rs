@@ -24,7 +24,7 @@ pub struct Agent {
     #[arg(long, value_enum, default_value = "colours")]
     counting: Counting,
     /// The frames a second that a link should carry each way, if need be as probes
-    #[arg(long, value_name = "FRAMES", default_value_t = 12_500)]
+    #[arg(long, value_name = "FRAMES", default_value_t = graywire_agent::PortConfig::PROBES_PER_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=100_000))]
     probe_rate: u32,
     /// What to do about a faulty uplink, where a routing daemon such as FRR runs

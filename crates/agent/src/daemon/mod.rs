@@ -4,6 +4,7 @@ mod outsiders;
 mod reports;
 mod roster;
 mod routing;
+mod ticking;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -11,12 +12,11 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nix::time::ClockId;
 
 use self::reports::Route;
 use crate::budget::Budget;
@@ -80,6 +80,8 @@ struct Daemon {
     config: Config,
     port_config: PortConfig,
     budget: Budget,
+    /// The thread's processor time at the last tick.
+    used: Duration,
     id: u32,
     /// This machine's card, less the interface.
     card: Card,
@@ -112,25 +114,30 @@ pub fn run(config: Config) -> io::Result<()> {
     let mut daemon = Daemon::start(config)?;
     let mut tick_at = Instant::now();
     loop {
-        let Daemon { machine, inbox, .. } = &daemon;
+        let Daemon { machine, inbox, uplinks, .. } = &daemon;
         let routed = machine.udp.as_fd();
         let direct = inbox.as_ref().map_or(routed, Inbox::as_fd);
-        let sources = [signals.as_fd(), routed, direct];
+        let decided = uplinks.as_ref().map_or(routed, |it| it.bell.as_fd());
+        let sources = [signals.as_fd(), routed, direct, decided];
         let mut sources = sources.map(|source| PollFd::new(source, PollFlags::POLLIN));
         let wait = tick_at.saturating_duration_since(Instant::now());
         // An interrupted poll finds nothing ready, and is repeated.
         let _ = ppoll(&mut sources, Some(wait.into()), None);
-        let [is_stopped, has_routed, has_direct] = sources.map(|it| it.any() != Some(false));
+        let [is_stopped, has_routed, has_direct, has_decided] =
+            sources.map(|it| it.any() != Some(false));
         if is_stopped {
             log(format_args!("stopping; its verdicts end with it"));
             // Detaching waits for the kernel at each port, so first all of them stop marking.
             for watched in &mut daemon.ports {
-                let (_, mut device) = watched.split(&mut daemon.machine);
+                let (_, mut device) = watched.split(&daemon.machine);
                 device.set_colouring(Colouring { unmark: true, ..Colouring::default() });
             }
             drop(daemon.subscribers);
             daemon.uplinks.into_iter().for_each(Uplinks::stop);
             return Ok(());
+        }
+        if has_decided {
+            daemon.follow_decision();
         }
         if has_direct {
             daemon.read_links();
@@ -140,6 +147,8 @@ pub fn run(config: Config) -> io::Result<()> {
         }
         let now = Instant::now();
         if now >= tick_at {
+            // A tick's probes may take all of it, and a verdict must not wait for them.
+            daemon.publish();
             daemon.tick();
             // Ticks that were missed are not made up for.
             tick_at = (tick_at + TICK).max(now + TICK / 2);
@@ -190,16 +199,18 @@ impl Daemon {
         };
         let mut daemon = Self {
             port_config,
-            budget: Budget::default(),
+            budget: Budget::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            used: Duration::ZERO,
             id: fresh()? as u32,
             card: Card::default(),
             kept: Kept::open(&config.state, namespace_cookie(&udp))?,
             machine: Machine {
                 key: config.key,
-                netlink: Netlink::open()?,
+                netlink: Netlink::open()?.into(),
                 colours,
                 udp,
                 overruns: 0,
+                warning: None,
             },
             surveys: survey::start()?,
             addresses: Vec::new(),
@@ -226,11 +237,6 @@ impl Daemon {
 
     fn tick(&mut self) {
         self.ticks += 1;
-        if let (Ok(now), Ok(used)) =
-            (ClockId::CLOCK_MONOTONIC.now(), ClockId::CLOCK_THREAD_CPUTIME_ID.now())
-        {
-            self.port_config.routine_share = self.budget.tick(now.into(), used.into());
-        }
         self.review_interfaces();
         if self.inbox.as_ref().is_some_and(Inbox::has_overrun) {
             self.machine.overruns = self.machine.overruns.wrapping_add(1);
@@ -243,12 +249,8 @@ impl Daemon {
             }
         }
         self.renew_colours();
-        let ports = self.ports.iter().map(|it| &it.port);
-        let each: Vec<_> = ports.clone().map(|it| it.liveness(ports.clone())).collect();
-        for (watched, liveness) in self.ports.iter_mut().zip(each) {
-            let submitted = watched.submitted();
-            let (port, mut device) = watched.split(&mut self.machine);
-            port.tick(&mut device, liveness, submitted, &self.port_config);
+        self.tick_ports();
+        for watched in &mut self.ports {
             watched.trial.tick(&watched.port);
             let is_unplugged = watched.trial.follow_carrier(watched.interface.has_carrier);
             let is_silent = watched.port.is_silent() || is_unplugged && watched.trial.has_far_agent;
@@ -278,7 +280,7 @@ impl Daemon {
     fn renew_colours(&mut self) {
         if self.machine.colours.as_ref().is_some_and(Colours::has_lapsed) {
             for watched in &mut self.ports {
-                let (port, mut device) = watched.split(&mut self.machine);
+                let (port, mut device) = watched.split(&self.machine);
                 port.stop_colouring(&mut device);
             }
         }
@@ -305,7 +307,7 @@ impl Daemon {
             };
             let Some(watched) = find(&mut self.ports, index) else { continue };
             let (submitted, known) = (watched.submitted(), watched.port.neighbour());
-            let (port, mut device) = watched.split(&mut self.machine);
+            let (port, mut device) = watched.split(&self.machine);
             match Message::open(packet, key) {
                 Some(Message::Query(query)) => {
                     let Some(mut response) = port.handle_query(&mut device, &query) else {
@@ -327,6 +329,12 @@ impl Daemon {
                     watched.handles.wants_card |= known != Some(response.from);
                     if let Some(card) = response.card {
                         (watched.handles.card, watched.handles.wants_card) = (card, false);
+                    }
+                    if round.has_condemned {
+                        self.budget.handle_verdict();
+                    }
+                    if round.has_condemned || round.probes.lost > 0 {
+                        self.share_probes();
                     }
                 }
                 Some(Message::Report(report)) => self.handle_report(report, Route::Link(index)),

@@ -42,7 +42,7 @@ impl Daemon {
         let (watched, watcher, echo) = (&mut self.ports[at], *watcher, *echo);
         watched.switch_word.hear(inquiry, Instant::now());
         let (ticket, interface) = (watched.switch_word.ticket, watched.interface.name.clone());
-        let counts = watched.host_counts(&mut self.machine);
+        let counts = watched.host_counts(&self.machine);
         Some(Account { watcher, echo, ticket, interface, counts })
     }
 

@@ -1,7 +1,9 @@
 //! Gives the ports' verdicts to the thread that takes uplinks out of routing, and takes its choice.
 
+use std::mem::replace;
+
 use super::Daemon;
-use crate::uplinks::Link;
+use crate::uplinks::{Link, Uplinks};
 
 impl Daemon {
     pub(super) fn review_routing(&mut self) {
@@ -12,10 +14,20 @@ impl Daemon {
             is_testing: it.interface.is_testing,
             loss_ppm: it.told.map(|(fault, _)| fault.loss_ppm),
             is_out_there: it.port.is_out_there(),
+            warning: it.port.neighbour().and(it.handles.warning),
         }));
-        if let Some(chosen) = uplinks.chosen.try_iter().last() {
-            for watched in &mut self.ports {
-                watched.handles.is_out = chosen.contains(&watched.interface.index);
+    }
+
+    /// Tells each neighbour whom it concerns, without waiting for a tick.
+    pub(super) fn follow_decision(&mut self) {
+        let Some(decision) = self.uplinks.as_mut().and_then(Uplinks::poll_decision) else { return };
+        let warns = replace(&mut self.machine.warning, decision.warning) != decision.warning;
+        for watched in &mut self.ports {
+            let is_out = decision.chosen.contains(&watched.interface.index);
+            if replace(&mut watched.handles.is_out, is_out) != is_out || warns {
+                let submitted = watched.submitted();
+                let (port, mut device) = watched.split(&self.machine);
+                port.query(&mut device, submitted);
             }
         }
     }

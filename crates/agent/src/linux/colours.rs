@@ -5,6 +5,7 @@
 
 use std::error::Error;
 use std::os::unix::fs::MetadataExt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use aya::maps::{Array, MapData};
@@ -47,14 +48,15 @@ struct Setting {
 pub struct Tally {
     pub sent: [u32; 2],
     pub received: [u32; 2],
-    pub uncounted: u32,
-    pub clashes: u32,
+    pub probes: u32,
+    pub clashes: u16,
+    pub uncounted: u16,
 }
 
 /// The loaded programs, and their maps.
 pub struct Colours {
     programs: Ebpf,
-    settings: Array<MapData, [u32; 2]>,
+    settings: Mutex<Array<MapData, [u32; 2]>>,
     tallies: Array<MapData, [u32; 6]>,
     lease: Array<MapData, u64>,
     leased_until: Duration,
@@ -86,7 +88,8 @@ impl Colours {
             program.attach()?;
         }
         let mut take = |name| programs.take_map(name).ok_or(name);
-        let (settings, tallies) = (take("ports")?.try_into()?, take("counts")?.try_into()?);
+        let (settings, tallies) =
+            (Mutex::new(take("ports")?.try_into()?), take("counts")?.try_into()?);
         let lease = take("lease")?.try_into()?;
         Ok(Self { programs, settings, tallies, lease, leased_until: Duration::ZERO })
     }
@@ -113,7 +116,7 @@ impl Colours {
             link("unmark", TcAttachType::Ingress, LinkOrder::first())?,
             link("mark", TcAttachType::Egress, LinkOrder::last())?,
         ];
-        let is_free = |slot: &u32| matches!(self.settings.get(slot, 0), Ok([0 | VACATED, ..]));
+        let is_free = |slot: &u32| matches!(self.settings().get(slot, 0), Ok([0 | VACATED, ..]));
         let mut slots = (0..MAX_PORTS as u32).map(|step| (index + step) % MAX_PORTS as u32);
         let slot = slots.find(is_free).ok_or("too many ports")?;
         self.tallies.set(slot, [0; 6], 0)?;
@@ -123,17 +126,21 @@ impl Colours {
     }
 
     pub fn detach(&mut self, attachment: Attachment) {
-        let _ = self.settings.set(attachment.slot, [VACATED, 0], 0);
+        let _ = self.settings().set(attachment.slot, [VACATED, 0], 0);
     }
 
-    pub fn set(&mut self, port: &Attachment, colouring: Colouring) {
+    pub fn set(&self, port: &Attachment, colouring: Colouring) {
         let setting = Setting {
             index: port.index,
             only_to: colouring.only_to.map_or([0; 3], |[.., a, b, c]| [a, b, c]),
             flags: colouring.mark.map_or(0, |colour| DSCPS[usize::from(colour % 2)])
                 | if colouring.unmark { UNMARK } else { 0 },
         };
-        let _ = self.settings.set(port.slot, bytemuck::cast::<_, [u32; 2]>(setting), 0);
+        let _ = self.settings().set(port.slot, bytemuck::cast::<_, [u32; 2]>(setting), 0);
+    }
+
+    fn settings(&self) -> MutexGuard<'_, Array<MapData, [u32; 2]>> {
+        self.settings.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn read(&self, port: &Attachment) -> Option<Tally> {

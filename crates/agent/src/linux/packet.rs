@@ -92,7 +92,7 @@ impl AsFd for Inbox {
     }
 }
 
-/// Sends on one port, past its queue, and counts the probes that arrive there.
+/// Sends on one port, past its queue, and counts the probes that arrive there, unless eBPF has.
 ///
 /// It is never read. The kernel counts the frames that reach a full socket, at less cost than delivering them.
 pub struct PortSocket {
@@ -131,9 +131,6 @@ impl PortSocket {
 
     /// Stops at the first that the driver does not take, and says how many it took.
     pub fn send_probes(&self, from: &Interface, count: u32, full_every: u32, mtu: u16) -> u32 {
-        if count == 0 {
-            return 0;
-        }
         let mut full = [&NEAREST_BRIDGE, &from.address, &PROBE.to_be_bytes()[..]].concat();
         full.resize((HEADER_BYTES + usize::from(mtu)).max(LEAST_BYTES), 0);
         let probe = |number| if number % full_every == 0 { &full } else { &full[..LEAST_BYTES] };

@@ -1,17 +1,27 @@
-//! The routes that a routing daemon has put in the kernel, and the operational state of a port.
+//! The routes that a routing daemon has put in the kernel, the agent's detours from them, and the
+//! operational state of a port.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use netlink_packet_core::{
-    NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
+    NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkHeader,
+    NetlinkMessage, NetlinkPayload,
 };
-use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::link::{LinkAttribute, LinkMessage, State};
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteProtocol};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteNextHopFlags, RouteProtocol,
+};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
 
-/// A table, a prefix's address unless it is the default, and the prefix's length.
+/// FRR's routes have 20, and BIRD's 32.
+pub const DETOUR_METRIC: u32 = 19;
+/// FRR passes over a route that seems to be its own. It would withdraw its own in favour of any other.
+const DETOUR_PROTOCOL: RouteProtocol = RouteProtocol::Zebra;
+
+/// A table, a prefix's address unless it is IPv4's default, and the prefix's length.
 pub type Destination = (u32, Option<IpAddr>, u8);
 
 #[derive(Clone, Debug)]
@@ -21,15 +31,99 @@ pub struct Route {
     pub ports: Vec<u32>,
 }
 
-/// All that were learnt by BGP, OSPF or IS-IS. The kernel spells out their next-hop groups.
-pub fn learnt() -> io::Result<Vec<Route>> {
-    let mut routes = Vec::new();
-    ask(RouteNetlinkMessage::GetRoute(RouteMessage::default()), NLM_F_DUMP, |answer| {
-        if let RouteNetlinkMessage::NewRoute(message) = answer {
-            routes.extend(route(message));
+/// The kernel's routes at one moment.
+#[derive(Default)]
+pub struct Table {
+    /// All that were learnt by BGP, OSPF or IS-IS. The kernel spells out their next-hop groups.
+    pub learnt: Vec<Route>,
+    /// Each of those, as the kernel gave it.
+    messages: Vec<RouteMessage>,
+    detours: BTreeMap<Destination, (Vec<u32>, RouteMessage)>,
+    /// Destinations with another route that a detour would replace, or would not be preferred to.
+    preferred: BTreeSet<Destination>,
+}
+
+impl Table {
+    pub fn read() -> io::Result<Self> {
+        let (mut table, all) = (Self::default(), RouteMessage::default());
+        ask(&open()?, RouteNetlinkMessage::GetRoute(all), NLM_F_DUMP, |answer| {
+            if let RouteNetlinkMessage::NewRoute(message) = answer {
+                table.add(message);
+            }
+        })?;
+        Ok(table)
+    }
+
+    fn add(&mut self, message: RouteMessage) {
+        let (route, metric) = parse(&message);
+        let protocol = message.header.protocol;
+        if (protocol, metric) == (DETOUR_PROTOCOL, DETOUR_METRIC) {
+            self.detours.insert(route.destination, (route.ports, message));
+            return;
         }
-    })?;
-    Ok(routes)
+        if metric <= DETOUR_METRIC {
+            self.preferred.insert(route.destination);
+        }
+        if matches!(protocol, RouteProtocol::Bgp | RouteProtocol::Ospf | RouteProtocol::Isis) {
+            self.learnt.push(route);
+            self.messages.push(message);
+        }
+    }
+
+    /// Leaves the kernel with a detour by the ports that are `wanted` for each route that was
+    /// learnt, and with no other. One that is refused does not keep it from trying the rest.
+    pub fn set_detours(&self, wanted: &[Option<Vec<u32>>]) -> io::Result<()> {
+        let (socket, mut result, mut kept) = (open()?, Ok(()), BTreeSet::new());
+        for ((route, message), ports) in self.learnt.iter().zip(&self.messages).zip(wanted) {
+            let destination = route.destination;
+            let Some(ports) = ports else { continue };
+            if self.preferred.contains(&destination) || kept.contains(&destination) {
+                continue;
+            }
+            if self.detours.get(&destination).is_none_or(|(now, _)| now != ports) {
+                let request = RouteNetlinkMessage::NewRoute(detour(message, ports));
+                let flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE;
+                if let Err(error) = ask(&socket, request, flags, drop) {
+                    result = Err(error);
+                    continue;
+                }
+            }
+            kept.insert(destination);
+        }
+        for (_, (_, message)) in self.detours.iter().filter(|(it, _)| !kept.contains(it)) {
+            let request = RouteNetlinkMessage::DelRoute(detour(message, &[]));
+            match ask(&socket, request, NLM_F_ACK, drop) {
+                Err(error) if error.raw_os_error() != Some(libc::ESRCH) => result = Err(error),
+                _ => {}
+            }
+        }
+        result
+    }
+}
+
+/// A copy of `route` with only its next hops by `ports`. With none, it names the detour to delete.
+fn detour(route: &RouteMessage, ports: &[u32]) -> RouteMessage {
+    let mut copy = RouteMessage::default();
+    copy.header =
+        RouteHeader { protocol: DETOUR_PROTOCOL, flags: Default::default(), ..route.header };
+    copy.attributes.push(RouteAttribute::Priority(DETOUR_METRIC));
+    for attribute in &route.attributes {
+        match attribute {
+            RouteAttribute::MultiPath(hops) if !ports.is_empty() => {
+                let hops = hops.iter().filter(|it| ports.contains(&it.interface_index));
+                let mut hops = Vec::from_iter(hops.cloned());
+                hops.iter_mut().for_each(|it| it.flags &= RouteNextHopFlags::Onlink);
+                copy.attributes.push(RouteAttribute::MultiPath(hops));
+            }
+            RouteAttribute::Table(_)
+            | RouteAttribute::Destination(_)
+            | RouteAttribute::Source(_)
+            | RouteAttribute::PrefSource(_)
+            | RouteAttribute::Metrics(_) => copy.attributes.push(attribute.clone()),
+            _ => {}
+        }
+    }
+    copy
 }
 
 /// Puts a port in RFC 2863's state of `testing`, or back to `up`. It carries frames in both. A port
@@ -39,18 +133,22 @@ pub fn set_testing(index: u32, is_testing: bool) -> io::Result<()> {
     link.header.index = index;
     let state = if is_testing { State::Testing } else { State::Up };
     link.attributes.push(LinkAttribute::OperState(state));
-    ask(RouteNetlinkMessage::SetLink(link), NLM_F_ACK, drop)
+    ask(&open()?, RouteNetlinkMessage::SetLink(link), NLM_F_ACK, drop)
 }
 
-fn route(RouteMessage { header, attributes, .. }: RouteMessage) -> Option<Route> {
-    let (mut table, mut address, mut ports) = (header.table.into(), None, Vec::new());
+/// The route, and its metric.
+fn parse(RouteMessage { header, attributes, .. }: &RouteMessage) -> (Route, u32) {
+    let (mut table, mut metric, mut ports) = (header.table.into(), 0, Vec::new());
+    let mut address =
+        (header.address_family == AddressFamily::Inet6).then_some(Ipv6Addr::UNSPECIFIED.into());
     for attribute in attributes {
-        match attribute {
+        match *attribute {
             RouteAttribute::Table(it) => table = it,
+            RouteAttribute::Priority(it) => metric = it,
             RouteAttribute::Destination(RouteAddress::Inet(it)) => address = Some(it.into()),
             RouteAttribute::Destination(RouteAddress::Inet6(it)) => address = Some(it.into()),
             RouteAttribute::Oif(index) => ports.push(index),
-            RouteAttribute::MultiPath(hops) => {
+            RouteAttribute::MultiPath(ref hops) => {
                 ports.extend(hops.iter().map(|it| it.interface_index));
             }
             _ => {}
@@ -58,12 +156,15 @@ fn route(RouteMessage { header, attributes, .. }: RouteMessage) -> Option<Route>
     }
     ports.sort_unstable();
     ports.dedup();
-    let destination = (table, address, header.destination_prefix_length);
-    matches!(header.protocol, RouteProtocol::Bgp | RouteProtocol::Ospf | RouteProtocol::Isis)
-        .then_some(Route { destination, ports })
+    (Route { destination: (table, address, header.destination_prefix_length), ports }, metric)
+}
+
+fn open() -> io::Result<Socket> {
+    Socket::new(netlink_sys::protocols::NETLINK_ROUTE)
 }
 
 fn ask(
+    socket: &Socket,
     request: RouteNetlinkMessage,
     flags: u16,
     mut each_answer: impl FnMut(RouteNetlinkMessage),
@@ -73,7 +174,6 @@ fn ask(
     request.finalize();
     let mut bytes = vec![0; request.buffer_len()];
     request.serialize(&mut bytes);
-    let socket = Socket::new(netlink_sys::protocols::NETLINK_ROUTE)?;
     socket.send(&bytes, 0)?;
     loop {
         let (packet, _) = socket.recv_from_full()?;

@@ -1,6 +1,6 @@
 //! What a port needs from the machine.
 
-use crate::{Counts, Query};
+use crate::{Counts, Digest, Query};
 
 /// What a port has sent. All counts are cumulative, wrap, and are taken after the queue.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,6 +26,15 @@ pub struct Colouring {
     pub unmark: bool,
 }
 
+/// What an interface says of its speed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Speed {
+    /// If it is known.
+    pub bits_per_s: Option<u64>,
+    /// Whether that should be its wire's own, as a tunnel's is not.
+    pub is_own: bool,
+}
+
 /// One network interface. Probes and queries pass its queue by.
 pub trait Device {
     /// Reads the counts of frames sent, if it can. The interface's own may be left out unless it is wanted.
@@ -48,12 +57,18 @@ pub trait Device {
     fn is_out(&self) -> bool {
         false
     }
+    /// Where this router can no longer lead.
+    fn warning(&self) -> Option<Digest> {
+        None
+    }
+    /// Takes the same from the neighbour.
+    fn handle_warning(&mut self, _: Option<Digest>) {}
     /// Whether there is a carrier.
     fn has_carrier(&self) -> bool;
     /// The interface's MTU.
     fn mtu(&self) -> u16;
     /// The only destination that it is sure to accept, unless it accepts all.
     fn only_to(&self) -> Option<[u8; 6]>;
-    /// The link's speed in bits a second, if it is known.
-    fn speed(&self) -> Option<u64>;
+    /// The link's speed.
+    fn speed(&self) -> Speed;
 }

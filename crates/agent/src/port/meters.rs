@@ -24,6 +24,10 @@ const CORROBORATION: u16 = 3 * PROBES_PER_LOSS;
 const PERSISTENT_ROUNDS: u8 = 80;
 const LONGEST_GAP_ROUNDS: u8 = 3;
 
+/// A link that is known to lose more than this is taken out, since too few probes can be sent to see
+/// it go on to 0.5% in time. It returns below three quarters of it.
+const CREPT_PPM: u32 = 2000;
+
 /// One loss among more frames of traffic than this is a twentieth of a fault, and no reason for probes.
 const FRAMES_PER_DOUBT: u64 = 4000;
 
@@ -94,6 +98,10 @@ pub struct Round {
     pub traffic: Change,
     pub by_colour: bool,
     pub is_excused: bool,
+    /// By how much the two counts of probes differ, even if that is excused.
+    pub missing_probes: u32,
+    /// Whether it took the link out of service.
+    pub has_condemned: bool,
     /// Which colours had no frame sent during the round.
     pub at_rest: [bool; 2],
 }
@@ -116,6 +124,7 @@ impl Meters {
         let mut round = Round { by_colour, is_excused, ..Round::default() };
         let missing = std::mem::replace(&mut self.probes_due, received.probes)
             .wrapping_sub(received.probes) as i32;
+        round.missing_probes = missing.unsigned_abs();
         if !is_excused {
             let (lost, late) = (missing.max(0) as u32, missing.min(0).unsigned_abs());
             round.probes = Change { frames: self.round_probes.into(), lost, late };
@@ -182,7 +191,9 @@ impl Meters {
             0 => (remembered + probes.lost.min(2) as u16 * PROBES_PER_LOSS).min(MOST_REMEMBERED),
             _ => 0,
         };
-        let is_borne_out = self.probe_losses > CORROBORATION || config.probes_per_s == 0;
+        // A backlog in one neighbour would not explain what the siblings lose.
+        let corroboration = if config.suspects_all() { 0 } else { CORROBORATION };
+        let is_borne_out = self.probe_losses > corroboration || config.probes_per_s == 0;
         let spanned = self.clean_rounds + 1;
         self.clean_rounds = if traffic.lost == 0 { spanned.min(LONGEST_GAP_ROUNDS) } else { 0 };
         let rounds = self.lossy_rounds.saturating_add(if traffic.lost > 0 { spanned } else { 0 });
@@ -193,7 +204,8 @@ impl Meters {
             }
         };
         let persists = self.lossy_rounds >= PERSISTENT_ROUNDS;
-        let by_probes = self.probe_score.tick(number, PortConfig::PROBE_THRESHOLD);
+        let by_probes = self.probe_score.tick(number, self.probe_threshold(config));
+        let by_probes = by_probes.or(self.probe_score.mild_loss_ppm().filter(|&it| it > CREPT_PPM));
         let by_traffic =
             self.traffic_score.tick(number, config.tuning.threshold).and_then(|loss_ppm| {
                 if round.by_colour {
@@ -213,8 +225,38 @@ impl Meters {
     }
 
     /// Whether enough probes are lost, and a verdict only waits for any that are late.
-    pub fn is_settling(&self) -> bool {
-        self.probe_score.height() > PortConfig::PROBE_THRESHOLD.into()
+    pub fn is_settling(&self, config: &PortConfig) -> bool {
+        // A case at the threshold may sink below it, and only suspicion would bring the probes back.
+        self.probe_score.height() + u32::from(config.suspects_all())
+            > self.probe_threshold(config).into()
+    }
+
+    /// How far the case that rests on probes has grown.
+    pub fn height(&self) -> u32 {
+        self.probe_score.height()
+    }
+
+    /// Whether a round has ended since it began, or since the last excuse.
+    pub fn has_baseline(&self) -> bool {
+        self.was_by_colour.is_some()
+    }
+
+    /// Leaves the open round out, since what it loses is already explained.
+    pub fn excuse(&mut self) {
+        self.was_by_colour = None;
+    }
+
+    /// What it says against its siblings. One short outage, which may strike them all, says nothing.
+    pub fn suspicion(&self) -> u32 {
+        let height = if self.probe_losses > CORROBORATION { self.probe_score.height() } else { 0 };
+        height.saturating_sub(1).min(PortConfig::MOST_SUSPICION)
+    }
+
+    fn probe_threshold(&self, config: &PortConfig) -> u8 {
+        match self.probe_losses > CORROBORATION {
+            true => config.threshold_beside_siblings(self.suspicion()),
+            false => PortConfig::PROBE_THRESHOLD,
+        }
     }
 
     /// Whether the open round counts traffic by the interfaces' counters.
@@ -230,6 +272,7 @@ impl Meters {
 
     /// Whether no loss is waiting to be explained.
     pub fn is_clear(&self) -> bool {
-        self.probe_score.is_clear() && self.traffic_score.is_clear()
+        let has_crept = self.probe_score.mild_loss_ppm() > Some(CREPT_PPM / 4 * 3);
+        self.probe_score.is_clear() && self.traffic_score.is_clear() && !has_crept
     }
 }

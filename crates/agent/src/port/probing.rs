@@ -1,4 +1,4 @@
-//! How many probes a port sends.
+//! How many probes a port sends, and of what size.
 //!
 //! A link carries a steady rate of frames that can be counted exactly, so that a first loss shows soon.
 //! A loss then raises the rate for a few rounds, to settle whether there are more. A token bucket bounds
@@ -7,93 +7,132 @@
 
 use std::time::Duration;
 
+use super::config::PortConfig;
+use super::width::Width;
+
 /// How often [`Port::tick`](super::Port::tick) must be called.
 pub const TICK: Duration = Duration::from_millis(8);
 pub const SECOND_TICKS: u8 = 125;
 
-/// How many times the steady rate is sent after a loss.
-const BOOST: u32 = 8;
-/// At the default rate that is 4,000 probes, among which 0.5% loses 20.
-const BOOSTED_ROUNDS: u8 = 5;
-/// A boosted round takes this many tokens, and every tick adds one, up to 255.
-const TOKENS_A_BOOST: u8 = 8;
-/// Kept for losses of probes, so that counts which merely disagree cannot use all the tokens.
-const RESERVE: u8 = 128;
-/// One probe in so many is full-size, for faults that spare small frames.
+/// How many times the steady rate is sent after a loss: if the link is known to be [wide](Width), and if not.
+pub const BOOST: u32 = 16;
+const CAUTIOUS_BOOST: u32 = 8;
+/// A token buys a tick's steady probes, and every tick adds one. At the default rate a search is of
+/// 4,000 probes, among which 0.5% loses 20, and 400 take a unit off a case.
+const TOKENS_A_SEARCH: u8 = 50;
+const TOKENS_A_UNIT: u8 = 5;
+/// Searches may spend only the first of these, so that neither a mild loss nor counts which merely
+/// disagree leave a real fault without probes.
+const OPEN_TOKENS: u16 = 128;
+const TOKENS: u16 = 1024;
+/// At least one probe in so many is full-size, for faults that spare small frames.
 const FULL_EVERY: u32 = 32;
 const BOOSTED_FULL_EVERY: u32 = 8;
-/// After a loss more are, up to one for so many frames of traffic.
+/// Unless the link is wide, more are only after a loss, and up to one for so many frames of traffic.
 const TRAFFIC_PER_FULL: u16 = 3;
+/// To copy more than this for each steady probe would cost much beside the frames themselves. It lets every steady
+/// probe fill an MTU of 1,500, and one in six a jumbo frame.
+const BYTES_A_PROBE: u32 = 1600;
 /// The least frame, with its preamble and gap.
 const SMALL_BYTES: u64 = 84;
 
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed)]
 pub struct Probing {
     /// Coloured frames in the last round, which stand in for probes.
     pub traffic: u16,
-    boosted_rounds: u8,
-    tokens_spent: u8,
+    /// What the doubt is still to be given, and what the bucket lacks.
+    tokens_owed: u8,
+    tokens_spent: u16,
+    pub width: Width,
 }
 
 impl Probing {
-    /// Asks for more probes, because some are missing, or other frames are.
-    pub fn boost(&mut self, for_probes: bool) {
-        if for_probes || self.heeds_traffic() {
-            self.boosted_rounds = BOOSTED_ROUNDS;
+    /// Asks for enough probes to find the next loss, even if losses come in runs.
+    pub fn search(&mut self) {
+        if self.heeds_traffic() {
+            self.tokens_owed = self.tokens_owed.max(TOKENS_A_SEARCH);
         }
     }
 
+    /// Asks for the probes that would close a case of this height, which is cheap if the loss is mild.
+    pub fn pursue(&mut self, height: u32) {
+        self.tokens_owed = self.tokens_owed.max(TOKENS_A_UNIT * (height.min(8) as u8 + 1));
+    }
+
     pub fn is_boosted(&self) -> bool {
-        self.boosted_rounds > 0
+        self.tokens_owed > 0
     }
 
     pub fn end_boost(&mut self) {
-        self.boosted_rounds = 0;
+        self.tokens_owed = 0;
+    }
+
+    /// The probes that a tick needs if nothing is in doubt.
+    pub fn routine(&self, config: &PortConfig) -> u32 {
+        config.probes_a_tick().saturating_sub(self.stands_in(config) / 2)
     }
 
     /// How many to send in a round that follows one of `ticks`, and one in how many is full-size. The
     /// round stands for `span` ticks.
     pub fn next(
         &mut self,
-        (per_s, routine_share): (u32, f32),
+        config: &PortConfig,
         (ticks, span): (u8, u8),
         speed: Option<u64>,
         mtu: u16,
     ) -> (u32, u32) {
-        let spent = self.tokens_spent.saturating_sub(span);
-        let charged = spent.checked_add(TOKENS_A_BOOST).filter(|_| self.boosted_rounds > 0);
-        self.tokens_spent = charged.unwrap_or(spent);
-        self.boosted_rounds = self.boosted_rounds.saturating_sub(1);
-        let (per_s, full_every, percent_of_link) = match charged {
-            Some(_) => (per_s.saturating_mul(BOOST), BOOSTED_FULL_EVERY, 25),
-            None => (per_s, FULL_EVERY, 3),
+        self.tokens_spent = self.tokens_spent.saturating_sub(span.into());
+        let steady = config.probes_a_tick();
+        let is_trial = self.width.is_on_trial();
+        let is_wide = is_trial || self.width.is_wide();
+        let is_boosted = is_trial || self.is_boosted() && self.tokens_spent < TOKENS;
+        let boost = if is_wide { BOOST } else { CAUTIOUS_BOOST };
+        let boosted = match is_trial {
+            true => steady.saturating_mul(BOOST),
+            false => {
+                steady.saturating_mul(boost.min(self.tokens_owed.into())).min(config.doubt_probes)
+            }
+        };
+        let (wanted, full_every, percent_of_link) = match is_boosted {
+            true => (boosted, BOOSTED_FULL_EVERY, 25),
+            false => (steady, FULL_EVERY, 3),
         };
         let count_with = |full_every: u32| {
             let bits = 8 * (SMALL_BYTES + u64::from(mtu) / u64::from(full_every));
-            let room = speed.map_or(u64::MAX, |speed| speed / 100 * percent_of_link / bits);
-            (room.min(per_s.into()) * TICK.as_micros() as u64 / 1_000_000) as u32
+            let per_s = speed.map_or(u64::MAX, |it| it / 100 * percent_of_link / bits);
+            (per_s / u64::from(SECOND_TICKS)).min(wanted.into()) as u32
         };
         let count = count_with(full_every);
-        // An interface may claim more speed than its wire has, so only traffic earns more bytes.
-        let is_earned = |&every: &u32| {
-            count / every <= u32::from(self.traffic / TRAFFIC_PER_FULL)
-                && count_with(every) == count
+        let earned = if is_boosted { u32::from(self.traffic / TRAFFIC_PER_FULL) } else { 0 };
+        let fits = |&every: &u32| {
+            (is_wide || is_boosted && count / every <= earned) && count_with(every) == count
         };
-        let full_every =
-            charged.and_then(|_| (1..full_every).find(is_earned)).unwrap_or(full_every);
-        // A late response means a queue, as in a tunnel's underlay, which probes must not overflow.
-        let count = if ticks > 1 && charged.is_some() { count / 2 } else { count };
-        if charged.is_some() {
-            return (count, full_every);
+        let least_every =
+            if is_boosted { 1 } else { u32::from(mtu).div_ceil(BYTES_A_PROBE).max(1) };
+        let full_every = (least_every..full_every).find(fits).unwrap_or(full_every);
+        if !is_boosted {
+            self.tokens_owed = self.tokens_owed.saturating_sub(CAUTIOUS_BOOST as u8);
+            let count = (count * u32::from(span)).saturating_sub(self.stands_in(config));
+            return ((count as f32 * config.routine_share) as u32, full_every);
         }
-        // Traffic shows a first loss a little later than probes do, and cannot settle the case.
-        let stands_in = if self.heeds_traffic() { u32::from(self.traffic / 2) } else { 0 };
-        let count = (count * u32::from(span)).saturating_sub(stands_in);
-        ((count as f32 * routine_share) as u32, full_every)
+        // A late response may mean a queue, as in a tunnel's underlay, which probes must not overflow.
+        let count = if ticks > 1 && !is_wide { count / 2 } else { count };
+        let tokens = count.div_ceil(steady.max(1)).clamp(1, BOOST) as u8;
+        self.tokens_owed = self.tokens_owed.saturating_sub(tokens);
+        self.tokens_spent += u16::from(tokens);
+        (count, full_every)
+    }
+
+    /// Traffic shows a first loss a little later than probes do, and cannot settle the case. So only what
+    /// exceeds a calm round's probes stands in for them.
+    fn stands_in(&self, config: &PortConfig) -> u32 {
+        let excess = u32::from(self.traffic).saturating_sub(2 * config.probes_a_tick());
+        if self.heeds_traffic() { excess } else { 0 }
     }
 
     /// Whether a loss of traffic would raise the rate.
     fn heeds_traffic(&self) -> bool {
-        self.tokens_spent < u8::MAX - RESERVE
+        self.tokens_spent < OPEN_TOKENS
     }
 }

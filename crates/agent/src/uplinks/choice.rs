@@ -7,9 +7,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::Digest;
 use crate::linux::routes::{Destination, Route};
 
-const ALL_PPM: u32 = 1_000_000;
+pub const ALL_PPM: u32 = 1_000_000;
 /// One that is out gives way only to one that loses so many times as much, or to a dead one.
 const INCUMBENCY: u32 = 16;
 /// How long a routing daemon has to bring a lost destination back by the links that were out.
@@ -28,6 +29,8 @@ pub struct Link {
     pub loss_ppm: Option<u32>,
     /// Whether the agent at its other end has taken it out.
     pub is_out_there: bool,
+    /// Where the router at its other end can no longer lead.
+    pub warning: Option<Digest>,
 }
 
 #[derive(Default)]

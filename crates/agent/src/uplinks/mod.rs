@@ -3,22 +3,31 @@
 //! A port that is taken out is given the operational state `testing` (RFC 2863). It still carries
 //! the agent's frames, but the routing daemon treats it as down: it rewrites the kernel's next-hop
 //! groups, and withdraws its routes, so that other switches stop sending this way too. To edit the
-//! groups here would do neither for long (`journal/uplinks.md`).
+//! groups here would do neither for long (`journal/uplinks.md`). Until the daemons have done
+//! so, `detours` carry the traffic.
 //!
 //! All of it waits for the kernel's lock on networks, so it has a thread of its own.
 
 mod choice;
+mod detours;
+mod digest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use nix::sys::eventfd::{EfdFlags, EventFd};
+
 use self::choice::Choice;
 pub use self::choice::Link;
+use self::detours::{Detours, Warning};
+pub use self::digest::Digest;
+use crate::linux::routes::Table;
 use crate::linux::{routes, survey};
 use crate::log;
 
@@ -27,20 +36,36 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// Waits for its input to close, which the kernel sees to however the agent ends.
 const KEEPER: &str = r#"trap '' HUP INT TERM; read -r _; exec ip link set dev "$0" state up"#;
 
+/// What this agent has decided, which its neighbours must be told.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Decision {
+    /// The interfaces that are out by its own choice.
+    pub chosen: BTreeSet<u32>,
+    pub warning: Option<Digest>,
+}
+
 pub struct Uplinks {
     told: Vec<Link>,
     links: mpsc::Sender<Vec<Link>>,
-    /// The interfaces that are out by this agent's own choice, whenever they change.
-    pub chosen: mpsc::Receiver<BTreeSet<u32>>,
+    decisions: mpsc::Receiver<Decision>,
+    /// Readable while a decision waits.
+    pub bell: Arc<EventFd>,
     thread: JoinHandle<()>,
 }
 
 impl Uplinks {
     pub fn start() -> io::Result<Self> {
-        let ((links, news), (choices, chosen)) = (mpsc::channel(), mpsc::channel());
+        let ((links, news), (sender, decisions)) = (mpsc::channel(), mpsc::channel());
+        let bell = Arc::new(EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?);
+        let (own_bell, mut last) = (bell.clone(), Decision::default());
+        let tell = move |decision: Decision| {
+            if std::mem::replace(&mut last, decision.clone()) != decision {
+                let _ = (sender.send(decision), own_bell.write(1));
+            }
+        };
         let thread = std::thread::Builder::new().name("uplinks".into());
-        let thread = thread.spawn(move || serve(&news, &choices))?;
-        Ok(Self { told: Vec::new(), links, chosen, thread })
+        let thread = thread.spawn(move || serve(&news, tell))?;
+        Ok(Self { told: Vec::new(), links, decisions, bell, thread })
     }
 
     pub fn update(&mut self, links: impl Iterator<Item = Link> + Clone) {
@@ -50,6 +75,12 @@ impl Uplinks {
         }
     }
 
+    /// The latest, if there is a new one.
+    pub fn poll_decision(&mut self) -> Option<Decision> {
+        let _ = self.bell.read();
+        self.decisions.try_iter().last()
+    }
+
     /// Puts every port back.
     pub fn stop(self) {
         drop(self.links);
@@ -57,11 +88,13 @@ impl Uplinks {
     }
 }
 
-fn serve(news: &mpsc::Receiver<Vec<Link>>, choices: &mpsc::Sender<BTreeSet<u32>>) {
+fn serve(news: &mpsc::Receiver<Vec<Link>>, mut tell: impl FnMut(Decision)) {
     let (mut choice, mut ports, began) = (Choice::default(), Ports::default(), Instant::now());
+    let (mut warning, mut detours) = (Warning::default(), Detours::default());
     let (mut links, mut complaint) = (Vec::<Link>::new(), None);
     loop {
-        let is_busy = links.iter().any(|it| it.loss_ppm.is_some());
+        let is_busy = links.iter().any(|it| it.loss_ppm.is_some() || it.is_out_there);
+        let is_busy = is_busy || detours.are_any();
         match news.recv_timeout(if is_busy { BUSY_INTERVAL } else { survey::INTERVAL }) {
             Ok(first) => {
                 let latest = news.try_iter().last().unwrap_or(first);
@@ -77,12 +110,23 @@ fn serve(news: &mpsc::Receiver<Vec<Link>>, choices: &mpsc::Sender<BTreeSet<u32>>
             }
         }
         // Without routes, nothing stays out.
-        let routes = routes::learnt();
-        choice.review(began.elapsed(), &links, routes.as_deref().unwrap_or_default());
-        let kept = ports.keep_out(&links, &(&choice.chosen | &choice.following));
-        let _ =
-            choices.send(ports.0.keys().copied().filter(|it| choice.chosen.contains(it)).collect());
-        let error = routes.map(drop).and(kept).err().map(|it| it.to_string());
+        let (table, read) = match Table::read() {
+            Ok(table) => (table, Ok(())),
+            Err(error) => (Table::default(), Err(error)),
+        };
+        let now = began.elapsed();
+        choice.review(now, &links, &table.learnt);
+        let out = &choice.chosen | &choice.following;
+        // The neighbours' detours are as urgent as this router's, so they are told first.
+        let warning = warning.review(now, &table.learnt, &out);
+        let mut tell = |chosen| tell(Decision { chosen, warning });
+        if complaint.is_none() {
+            tell(choice.chosen.clone());
+        }
+        let moved = detours.review(now, &table, &links, &out);
+        let kept = ports.keep_out(&links, &out);
+        tell(ports.0.keys().copied().filter(|it| choice.chosen.contains(it)).collect());
+        let error = read.and(kept).and(moved).err().map(|it| it.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != complaint) {
             log(format_args!("faulty uplinks cannot be taken out of routing: {error}"));
         }
@@ -109,7 +153,7 @@ impl Ports {
             if wanted.contains(index) && !is_kept {
                 let name = name_of(*index);
                 let keeper =
-                    keeper(&name).inspect_err(|_| _ = routes::set_testing(*index, false))?;
+                    shell(KEEPER, &name).inspect_err(|_| _ = routes::set_testing(*index, false))?;
                 self.0.insert(*index, keeper);
                 log(format_args!("{name}: taken out of routing"));
             }
@@ -118,8 +162,8 @@ impl Ports {
     }
 }
 
-fn keeper(name: &str) -> io::Result<Child> {
-    Command::new("sh").args(["-c", KEEPER, name]).stdin(Stdio::piped()).process_group(0).spawn()
+fn shell(script: &str, argument: &str) -> io::Result<Child> {
+    Command::new("sh").args(["-c", script, argument]).stdin(Stdio::piped()).process_group(0).spawn()
 }
 
 fn name_of(index: u32) -> String {

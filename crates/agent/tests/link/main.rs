@@ -1,6 +1,8 @@
 //! Two agents' ports on a modelled link. Times are virtual, and run until both ends hold the verdict.
 
 mod model;
+mod patterns;
+mod switch;
 
 use graywire_agent::{Evidence, PortConfig};
 use graywire_detect::{Finding, false_alarms_per_loss};
@@ -251,7 +253,7 @@ fn counters_that_count_buffers_are_ignored_and_probes_take_over() {
 
 #[test]
 fn probes_stay_within_twice_their_rate_and_yield_to_traffic() {
-    for (load, loss, most_per_s) in [(0, 0.0, 12_500), (0, 3e-4, 25_000), (GIGABIT, 0.0, 500)] {
+    for (load, loss, most_per_s) in [(0, 0.0, 10_000), (0, 3e-4, 20_000), (GIGABIT, 0.0, 500)] {
         let mut link = settled(7, true, load);
         link.ends[0].nic.loss = loss;
         link.until(30_000, |_| false);
@@ -494,7 +496,7 @@ fn false_alarms_of_4096_links_are_far_below_one_an_hour() {
     };
     println!("{} bytes", graywire_agent::STATE_BYTES);
     let losses_an_hour = |frames_per_s: f64| 2.0 * 4096.0 * frames_per_s * 3600.0 * 1e-5;
-    let probes = losses_an_hour(25_000.0) * chance(PortConfig::PROBE_THRESHOLD, 402.0 + 800.0);
+    let probes = losses_an_hour(20_000.0) * chance(PortConfig::PROBE_THRESHOLD, 402.0 + 1280.0);
     let threshold = PortConfig::new(12_500).tuning.threshold;
     let others = 2.0 * losses_an_hour(400e9 / 8.0 / 1500.0) * false_alarms_per_loss(threshold);
     println!("probes {probes:e}; traffic and NIC errors {others:e} at threshold {threshold}");

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use graywire_agent::{
-    Address, Colouring, Counts, Device, Evidence, Port, PortConfig, Query, Response, Sent, TICK,
+    Address, Colouring, Counts, Device, Evidence, Port, PortConfig, Query, Response, Sent, Speed,
+    TICK,
 };
 use graywire_wire::{Direction, LinkFault};
 
@@ -34,6 +35,8 @@ pub struct Nic {
     pub large_loss: f64,
     /// Loss that spares probes and messages.
     pub traffic_loss: f64,
+    /// If 0.5% is lost in evenly spaced runs of 8, the frames that have been sent since one began.
+    pub since_run: Option<u32>,
     pub frames_per_ms: u32,
     /// How long traffic waits in the queue, between being marked and being sent.
     pub queue_ms: u64,
@@ -45,6 +48,9 @@ pub struct Nic {
     pub counts_buffers: bool,
     /// The share of arriving traffic that finds its ring full.
     pub overflow: f64,
+    pub speed: Speed,
+    /// Probes beyond this in one burst are lost.
+    pub burst_bytes: Option<u32>,
     pub probes_sent: u64,
     pub colouring: Colouring,
     pub sent: Sent,
@@ -59,7 +65,11 @@ pub struct End {
     pub nic: Nic,
     pub is_running: bool,
     pub submitted: Option<LinkFault>,
-    phase: u64,
+    /// In place of the link's.
+    pub config: Option<PortConfig>,
+    /// How often it has found the link lossy.
+    pub verdicts: u32,
+    pub phase: u64,
 }
 
 pub struct Link {
@@ -84,9 +94,10 @@ impl Link {
             let sent = Sent { frames: u32::MAX - 9000, ..Sent::default() };
             let nic = Nic { has_colours, frames_per_ms, sent, ..Nic::default() };
             let port = Port::new(Address { agent: random.u32(..), port: random.u32(..) });
-            End { port, nic, is_running: true, submitted: None, phase: random.u64(..1000) }
+            let phase = random.u64(..1000);
+            End { port, nic, is_running: true, submitted: None, config: None, verdicts: 0, phase }
         });
-        let (config, pending) = (PortConfig::new(12_500), BTreeMap::new());
+        let (config, pending) = (PortConfig::new(PortConfig::PROBES_PER_S), BTreeMap::new());
         Self {
             ends,
             config,
@@ -164,12 +175,12 @@ impl Link {
             }
         }
         for from in 0..2 {
-            let End { port, nic, submitted, is_running, phase } = &mut self.ends[from];
+            let End { port, nic, submitted, is_running, phase, config, .. } = &mut self.ends[from];
             if *is_running && (self.step + *phase).is_multiple_of(TICK.as_micros() as u64 / STEP_US)
             {
                 let ports =
                     std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
-                port.tick(nic, port.liveness(ports), *submitted, &self.config);
+                port.tick(nic, port.liveness(ports), *submitted, &config.unwrap_or(self.config));
             }
             if nic.frames_per_ms > 0 {
                 let frame =
@@ -201,7 +212,10 @@ impl Link {
         let stall = nic.stalled_until.saturating_sub(self.step);
         let (loss, mut steps) = (nic.loss, stall + self.delay_us / STEP_US);
         let frame = match frame {
-            Frame::Probes(count) => Frame::Probes(self.spared(count, loss)),
+            Frame::Probes(count) => {
+                let count = nic.between_runs(count);
+                Frame::Probes(self.spared(count, loss))
+            }
             Frame::FullProbes(count) => {
                 let loss = loss.max(nic.large_loss);
                 Frame::Probes(self.spared(count, loss))
@@ -214,6 +228,7 @@ impl Link {
                 steps +=
                     nic.backlog_ms * STEPS_A_MS + self.random.u64(..=nic.disorder_ms * STEPS_A_MS);
                 let loss = loss.max(nic.traffic_loss).max(nic.large_loss);
+                let count = nic.between_runs(count);
                 Frame::Traffic(self.spared(count, loss), colour)
             }
             Frame::Routed(_) => frame,
@@ -235,7 +250,7 @@ impl Link {
             Frame::Routed(_) => 0,
             _ => 1,
         };
-        let End { port, nic, submitted, is_running, .. } = &mut self.ends[to];
+        let End { port, nic, submitted, is_running, config, verdicts, .. } = &mut self.ends[to];
         let is_merged = nic.counts_buffers && matches!(frame, Frame::Traffic(..));
         nic.received.frames += if is_merged { admitted.div_ceil(8) } else { admitted };
         match frame {
@@ -254,9 +269,21 @@ impl Link {
             }
             Frame::Routed(query) => _ = port.handle_routed_query(&query),
             Frame::Response(response) => {
-                _ = port.handle_response(nic, &response, *submitted, &self.config)
+                let config = config.unwrap_or(self.config);
+                let round = port.handle_response(nic, &response, *submitted, &config);
+                *verdicts += u32::from(round.is_some_and(|it| it.has_condemned));
             }
         }
+    }
+}
+
+impl Nic {
+    /// How many of the next `count` frames fall in no run of losses.
+    fn between_runs(&mut self, count: u32) -> u32 {
+        let Some(since) = &mut self.since_run else { return count };
+        let lost_in = |frames: u32| frames / 1600 * 8 + (frames % 1600).min(8);
+        let before = std::mem::replace(since, *since + count);
+        count - (lost_in(*since) - lost_in(before))
     }
 }
 
@@ -274,10 +301,12 @@ impl Device for Nic {
     fn send_probes(&mut self, count: u32, full_every: u32, _: u16) -> u32 {
         self.sent.frames = self.sent.frames.wrapping_add(count);
         self.probes_sent += u64::from(count);
+        let each = 84 + 1500 / full_every;
+        let (taken, count) = (count, count.min(self.burst_bytes.map_or(count, |it| it / each)));
         let full = if self.large_loss > 0.0 { count / full_every } else { 0 };
         self.outbox.push(Frame::Probes(count - full));
         self.outbox.extend((full > 0).then_some(Frame::FullProbes(full)));
-        count
+        taken
     }
 
     fn send_query(&mut self, query: Query) -> bool {
@@ -314,7 +343,7 @@ impl Device for Nic {
         None
     }
 
-    fn speed(&self) -> Option<u64> {
-        None
+    fn speed(&self) -> Speed {
+        self.speed
     }
 }
