@@ -2079,9 +2079,17 @@ Not yet read by another. Leases and the `Reader` message are deleted, since only
 
 ## Short calls
 
+## The agent's tests
+
 Not yet read by another.
 
 | Test | Old | New | Why |
 |---|---|---|---|
 | `DIGEST`, in `plan/tests/rounding.rs` | The digest of the old plans | That of the new | [Short calls have other plans](short-calls.md) |
 | `only_anonymous_memory_of_this_process_is_private` | It asked by the page | It asks both ways, and also of memory whose last byte is shared | Stricter |
+
+| `probes_get_only_the_time_that_is_left` | A unit test of a feedback loop, with made-up costs | The same name in `tests/link/switch.rs`, on 16 and 128 modelled ports | The loop is gone. Ports that are in doubt now keep to the budget too |
+| All of `crates/agent/tests/link` | 12,500 probes a second | The new default of 10,000, with the same limits of time | Stricter |
+| `probes_stay_within_twice_their_rate_and_yield_to_traffic` | At most 12,500 and 25,000 | 10,000 and 20,000 | They follow the default |
+| `false_alarms_of_4096_links_are_far_below_one_an_hour` | 25,000 probes a second, in rounds of 800 | 20,000, in rounds of 1,280. The limit is the same | It follows the derivation |
+| `python/tests/test_fabric.py` | nftables lost the frames | An eBPF program loses the same shares | [The old wire charged agents for each other](leaves-and-spines.md#the-wire) |

@@ -5,7 +5,7 @@ The rig is `python/checks/fabric`.
 
 ## How it judges
 
-- **By the wire.** Every cable passes through one namespace, where nftables counts payload and drops single frames. The counters are read every 5 ms. A way has been left once no payload enters it for 0.4 s.
+- **By the wire.** Every cable passes through one namespace, where an eBPF program counts payload and drops single frames. The counters are read every 5 ms. A way has been left once no payload enters it for 0.4 s.
 - **A lull can flatter that,** so the verdict's time counts if it is later. An idle link is timed by the verdict of its own server alone.
 - **A way that never carried payload is an error.** With one leaf on each rail no uplink carries any, and an earlier rig passed them all.
 - **Late verdicts and false ones are added up** against the 1 in 100.
@@ -50,3 +50,9 @@ Some series ran out of time, so the counts differ.
   The background's rule costs the wire time for every probe, which may be the cause. It was not traced.
 - **The cost of a step was not measured,** in effect. It ranged from 0.8 to 1.8 with agents, on cores that were too busy for it to mean anything.
 - The false reroute under agents was not traced. No hour was run, and no row has its 300 onsets.
+
+## The wire
+
+The wire was first nftables, which sent each frame again by `fwd`. That ran the two tracepoints of every agent on the kernel, at about 100 ns each, on the first sender's time.
+With a leaf of 32 hosts a probe cost 10.3 µs beside 34 agents, 3.5 µs when they loaded no eBPF, and 2.5 µs on a plain veth. No real cable does that, and it also made rigs that ran side by side slow each other.
+`wire.c` now hands the frame to the far end by `bpf_redirect_peer`. An onset is one write to mapped memory, so its time is exact. **Figures from before and after that do not compare.**

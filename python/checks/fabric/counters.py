@@ -19,7 +19,7 @@ class Counters:
     def __init__(self, stack: contextlib.ExitStack, wire: Wire) -> None:
         self._wire, self._has_ended = wire, threading.Event()
         self._times: list[float] = []
-        self._rows: list[tuple[int, ...]] = []
+        self._rows: list[Sequence[int]] = []
         self._column = {name: column for column, name in enumerate(wire.counter_names)}
         thread = threading.Thread(target=self._sample, daemon=True)
         thread.start()

@@ -9,7 +9,8 @@ import platform
 import random
 import subprocess
 import time
-from collections.abc import Iterable
+from array import array
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -43,7 +44,10 @@ def _compile() -> bytes:
     known = {"WAYS": _WAYS, "KIND_OFFSET": KIND_OFFSET, "HOST_PROBE": HOST_PROBE}
     names = (f"-D{name}={value}" for name, value in (known | {"LARGE_BYTES": LARGE_BYTES}).items())
     flags = ["-O2", "-g", "-Wall", "-Werror", "-target", "bpfel", "-mcpu=v3", *names]
-    headers, source = f"/usr/include/{platform.machine()}-linux-gnu", Path(__file__).with_suffix(".c")
+    headers, source = (
+        f"/usr/include/{platform.machine()}-linux-gnu",
+        Path(__file__).with_suffix(".c"),
+    )
     return subprocess.check_output(["clang", *flags, "-I", headers, "-c", source, "-o", "-"])
 
 
@@ -58,7 +62,9 @@ class Wire(Namespace):
         libbpf.bpf_object__open_mem.restype = ctypes.c_void_p
         libbpf.bpf_object__find_program_by_name.restype = ctypes.c_void_p
         code = _compile()
-        loaded = ctypes.c_void_p(libbpf.bpf_object__open_mem(code, ctypes.c_size_t(len(code)), None))
+        loaded = ctypes.c_void_p(
+            libbpf.bpf_object__open_mem(code, ctypes.c_size_t(len(code)), None)
+        )
         stack.callback(libbpf.bpf_object__close, loaded)
         if not loaded or libbpf.bpf_object__load(loaded):
             raise RigError("the kernel has refused the wire's eBPF program")
@@ -70,7 +76,9 @@ class Wire(Namespace):
         self._at: dict[str, int] = {}
 
     def open(self, ways: list[str]) -> None:
-        indices = {it["ifname"]: it["ifindex"] for it in json.loads(self.run("ip", "-json", "link"))}
+        indices = {
+            it["ifname"]: it["ifindex"] for it in json.loads(self.run("ip", "-json", "link"))
+        }
         for way in ways:
             self._at[way] = at = _WORDS * indices[way]
             self._words[at + _LEAVES_BY] = indices[("d" if way[0] == "u" else "u") + way[1:]]
@@ -92,6 +100,7 @@ class Wire(Namespace):
     def counter_names(self) -> list[str]:
         return [*self._at, LOST]
 
-    def read_counters(self) -> tuple[int, ...]:
+    def read_counters(self) -> Sequence[int]:
         words, starts = self._words, self._at.values()
-        return *(words[at + _PAYLOAD] for at in starts), sum(words[at + _LOST] for at in starts)
+        lost = sum(words[at + _LOST] for at in starts)
+        return array("Q", [*(words[at + _PAYLOAD] for at in starts), lost])
