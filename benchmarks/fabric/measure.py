@@ -21,9 +21,11 @@ The exit status is 0 if every promise held, 1 if one did not, and 2 if nothing c
 import argparse
 import contextlib
 import dataclasses
+import math
 import secrets
 import signal
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "checks"))
@@ -88,6 +90,9 @@ def arguments() -> argparse.Namespace:
     add("--background", type=float, default=0, help="the loss of every healthy link")
     add("--onsets", type=int, default=16)
     add("--fault-s", type=float, default=1.5, help="how long each onset's fault lasts")
+    add(
+        "--series-s", type=float, default=math.inf, help="no job starts later than this in a series"
+    )
     add("--seconds", type=float, default=15, help="how long each other case lasts")
     add(
         "--seed", type=int, default=secrets.randbelow(10**6), help="for links and times, not losses"
@@ -121,7 +126,8 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, 
             else:
                 is_beyond_hosts = not has_agents and case in ("uplink", "cut", "spine", "leaf")
                 limit_ms = LAST_MS if is_beyond_hosts else LIMIT_MS
-                found = series[case].measure(setup, args.onsets, args.fault_s, limit_ms)
+                until = time.monotonic() + args.series_s
+                found = series[case].measure(setup, args.onsets, args.fault_s, limit_ms, until)
         findings[case] = found
         print(f"{case:8}{found.text}", flush=True)
     return findings

@@ -98,10 +98,13 @@ class Series:
     #: The longest step that a fault may cause, against a healthy one.
     limit_cost: float = LIMIT_COST
 
-    def measure(self, setup: Setup, count: int, seconds: float, limit_ms: float) -> Finding:
+    def measure(
+        self, setup: Setup, count: int, seconds: float, limit_ms: float, until: float
+    ) -> Finding:
+        """It stops short of `count` if a job ends after the time `until`."""
         onsets: list[Onset] = []
         costs, false, busy, is_sound = list[float](), list[str](), list[float](), True
-        while len(onsets) < count:
+        while len(onsets) < count and not (onsets and time.monotonic() > until):
             with Session(setup, self.tier) as session:
                 new = self._strike_each(session, count - len(onsets), seconds)
                 session.time_healthy_steps()
@@ -110,7 +113,7 @@ class Series:
                 false += session.false_reroutes()
                 busy.append(session.busy_share())
                 is_sound &= session.job.is_sound()
-        times = sorted(it.ms for it in onsets)
+        times, count = sorted(it.ms for it in onsets), len(onsets)
         misses, returns = sum(it > limit_ms for it in times), sum(it.returns for it in onsets)
         text = f"{count - misses} of {count} left within {limit_ms:.0f} ms"
         text += f" (median {median(times):.0f}, worst {times[-1]:.0f}; verdicts' median"

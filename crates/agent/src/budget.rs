@@ -2,11 +2,10 @@
 //!
 //! If the thread is always at work its ticks come late, and so does every verdict. So probes get
 //! only the time that all else leaves, and ports that are in doubt get at least half of that. If they
-//! need more, up to three further threads send probes for them.
+//! need more, further threads send probes for them.
 //!
-//! When a switch is sick, all its ports are in doubt at once, and there is no time to prove each
-//! case by itself. Nor is there a need: each lossy port makes it likelier that a sibling's losses are
-//! no accident. That *suspicion* lowers the siblings' threshold.
+//! Several lossy ports raise the *suspicion* that the switch is sick. All its ports are then in doubt,
+//! without waiting for a first loss. Each must still prove its own case.
 
 use std::time::Duration;
 
@@ -14,8 +13,8 @@ use crate::port::{BOOST, Port, PortConfig, TICK};
 
 /// The share of a core that the thread may use. The rest lets it answer its neighbours promptly.
 const SHARE: f32 = 0.8;
-/// As many as a switch is sure to have cores.
-const MOST_THREADS: usize = 4;
+/// As many as a switch may have cores.
+const MOST_THREADS: usize = 8;
 /// How much each tick's measurement counts.
 const GAIN: f32 = 0.125;
 /// Probes are never given less of a tick than this.

@@ -52,11 +52,4 @@ impl PortConfig {
     pub(super) fn suspects_all(&self) -> bool {
         self.suspicion > Self::MOST_SUSPICION
     }
-
-    /// The threshold for probes on a port that has added `own` to the suspicion. A unit of it is given
-    /// up for four of the siblings', so that luck on several links is rarer than luck on one.
-    pub(super) fn threshold_beside_siblings(&self, own: u32) -> u8 {
-        let relief = self.suspicion.saturating_sub(own) / 4;
-        u32::from(Self::PROBE_THRESHOLD).saturating_sub(relief).max(2) as u8
-    }
 }

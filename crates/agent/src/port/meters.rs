@@ -191,9 +191,7 @@ impl Meters {
             0 => (remembered + probes.lost.min(2) as u16 * PROBES_PER_LOSS).min(MOST_REMEMBERED),
             _ => 0,
         };
-        // A backlog in one neighbour would not explain what the siblings lose.
-        let corroboration = if config.suspects_all() { 0 } else { CORROBORATION };
-        let is_borne_out = self.probe_losses > corroboration || config.probes_per_s == 0;
+        let is_borne_out = self.probe_losses > CORROBORATION || config.probes_per_s == 0;
         let spanned = self.clean_rounds + 1;
         self.clean_rounds = if traffic.lost == 0 { spanned.min(LONGEST_GAP_ROUNDS) } else { 0 };
         let rounds = self.lossy_rounds.saturating_add(if traffic.lost > 0 { spanned } else { 0 });
@@ -204,7 +202,7 @@ impl Meters {
             }
         };
         let persists = self.lossy_rounds >= PERSISTENT_ROUNDS;
-        let by_probes = self.probe_score.tick(number, self.probe_threshold(config));
+        let by_probes = self.probe_score.tick(number, PortConfig::PROBE_THRESHOLD);
         let by_probes = by_probes.or(self.probe_score.mild_loss_ppm().filter(|&it| it > CREPT_PPM));
         let by_traffic =
             self.traffic_score.tick(number, config.tuning.threshold).and_then(|loss_ppm| {
@@ -228,7 +226,7 @@ impl Meters {
     pub fn is_settling(&self, config: &PortConfig) -> bool {
         // A case at the threshold may sink below it, and only suspicion would bring the probes back.
         self.probe_score.height() + u32::from(config.suspects_all())
-            > self.probe_threshold(config).into()
+            > PortConfig::PROBE_THRESHOLD.into()
     }
 
     /// How far the case that rests on probes has grown.
@@ -250,13 +248,6 @@ impl Meters {
     pub fn suspicion(&self) -> u32 {
         let height = if self.probe_losses > CORROBORATION { self.probe_score.height() } else { 0 };
         height.saturating_sub(1).min(PortConfig::MOST_SUSPICION)
-    }
-
-    fn probe_threshold(&self, config: &PortConfig) -> u8 {
-        match self.probe_losses > CORROBORATION {
-            true => config.threshold_beside_siblings(self.suspicion()),
-            false => PortConfig::PROBE_THRESHOLD,
-        }
     }
 
     /// Whether the open round counts traffic by the interfaces' counters.

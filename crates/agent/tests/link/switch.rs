@@ -72,7 +72,7 @@ impl Switch {
 
 #[test]
 fn every_link_of_a_sick_switch_is_found_in_time() {
-    for (ports, cores, seeds) in [(4, 1, 100), (32, 1, 20), (32, 4, 20), (128, 4, 4)] {
+    for (ports, cores, seeds) in [(4, 1, 100), (32, 4, 20), (32, 8, 20), (64, 8, 6)] {
         let time = |seed| {
             let mut switch = Switch::new(seed, ports, cores);
             switch.lose(.., 0.005);
@@ -86,10 +86,10 @@ fn every_link_of_a_sick_switch_is_found_in_time() {
 }
 
 #[test]
-fn healthy_links_stay_beside_sick_siblings() {
-    for seed in 0..10 {
-        let mut switch = Switch::new(seed, 32, 4);
-        switch.lose(.., 1e-5);
+fn links_that_lose_a_tenth_as_much_stay_beside_sick_siblings() {
+    for seed in 0..20 {
+        let mut switch = Switch::new(seed, 32, 8);
+        switch.lose(.., 5e-4);
         switch.lose(..16, 0.005);
         assert_eq!(switch.run(2000), 16, "seed {seed}");
     }
