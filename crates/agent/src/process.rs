@@ -1,5 +1,11 @@
 //! What every part of the agent needs of its process.
 
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use nix::time::ClockId;
+
 /// Writes one line to standard error, in one write, and does not mind a reader that has gone.
 pub(crate) fn log(text: std::fmt::Arguments<'_>) {
     use std::io::Write;
@@ -12,6 +18,11 @@ pub(crate) fn fresh() -> std::io::Result<u64> {
 }
 
 /// The processor time that this thread has used.
-pub fn thread_time() -> std::time::Duration {
-    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Into::into).unwrap_or_default()
+pub fn thread_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Into::into).unwrap_or_default()
+}
+
+/// Starts a shell that outlives this process, and whose input closes when that ends.
+pub fn shell(script: &str, argument: &str) -> std::io::Result<Child> {
+    Command::new("sh").args(["-c", script, argument]).stdin(Stdio::piped()).process_group(0).spawn()
 }

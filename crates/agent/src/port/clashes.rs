@@ -3,7 +3,7 @@
 //! The neighbour erases them for a moment after each clash, so the wait grows with each relapse. It must end, though:
 //! another link's colours look just the same, and they leak for a moment when its agent is killed.
 
-use super::probing::SECOND_TICKS;
+use super::config::SECOND_TICKS;
 
 /// The wait is four times as long each time, from 4 s up to 4.6 hours.
 const MOST_RELAPSES: u8 = 7;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use graywire_detect::DetectorTuning;
 use graywire_wire::{Rate, Topology, Wiring};
 
-use super::probing::{SECOND_TICKS, TICK};
+/// How often [`Port::tick`](super::Port::tick) must be called.
+pub const TICK: Duration = Duration::from_millis(8);
+pub const SECOND_TICKS: u8 = 125;
 
 /// What all of an agent's ports share.
 #[derive(Clone, Copy, Debug)]

@@ -5,14 +5,8 @@
 //! what that can cost. Probes are sent only once the last round has been answered, so they slow down with
 //! the link, as a window does.
 
-use std::time::Duration;
-
-use super::config::PortConfig;
+use super::config::{PortConfig, SECOND_TICKS};
 use super::width::Width;
-
-/// How often [`Port::tick`](super::Port::tick) must be called.
-pub const TICK: Duration = Duration::from_millis(8);
-pub const SECOND_TICKS: u8 = 125;
 
 /// How many times the steady rate is sent after a loss: if the link is known to be [wide](Width), and if not.
 pub const BOOST: u32 = 16;

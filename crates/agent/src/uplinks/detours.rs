@@ -10,9 +10,10 @@ use std::io::{self, Write};
 use std::process::Child;
 use std::time::Duration;
 
+use super::Digest;
 use super::choice::{ALL_PPM, Link};
-use super::{Digest, shell};
 use crate::linux::routes::{DETOUR_METRIC, Route, Table};
+use crate::process::shell;
 
 /// How long a warning outlasts its routes, and how often the keeper is replaced. FRR needs an eighth of it.
 const SPAN: Duration = Duration::from_secs(1);

@@ -14,8 +14,7 @@ mod digest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
@@ -30,6 +29,7 @@ pub use self::digest::Digest;
 use crate::linux::routes::Table;
 use crate::linux::{routes, survey};
 use crate::log;
+use crate::process::shell;
 
 /// How often the routes are read while any link has a verdict against it.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
@@ -160,10 +160,6 @@ impl Ports {
         }
         Ok(())
     }
-}
-
-fn shell(script: &str, argument: &str) -> io::Result<Child> {
-    Command::new("sh").args(["-c", script, argument]).stdin(Stdio::piped()).process_group(0).spawn()
 }
 
 fn name_of(index: u32) -> String {
