@@ -65,7 +65,8 @@ class Stream:
             self.slots[:] = POISON
             call(f"close_{self.side}", self.comm)
             given_back.append((now() + 0.5, self.slots))
-        note("closed", stream=self.name, side=self.side)
+        if how != "finished":
+            open(f"{folder}/quit-{self.name}", "w").close()
         self.name = None
 
     def turn(self):
@@ -134,17 +135,19 @@ class Receiver(Stream):
         self.listener, handle, self.path = c_void_p(), ctypes.create_string_buffer(128), f"{folder}/offer-{self.peer}-{me}-{self.channel}"
         call("listen", context, self.device, handle, byref(self.listener))
         self.begin(secrets.token_hex(6), dice.choice([1, 3, 30, 100, job["longest"]]))
-        self.used, self.taken = [0] * SLOTS, None
+        self.used, self.taken, self.sender = [0] * SLOTS, None, board[self.peer, 0]
         with open(draft := f"{folder}/draft-{os.getpid()}", "w") as out:
             json.dump(dict(name=self.name, length=self.length, handle=handle.raw.hex()), out)
         os.rename(draft, self.path)
 
     def link(self):
         call("accept", self.listener, byref(self.comm), byref(c_void_p()))
-        self.taken = self.taken or not os.path.exists(self.path) and now()
+        self.sender = self.sender or board[self.peer, 0]
+        has_gone = self.sender != board[self.peer, 0] or os.path.exists(f"{folder}/quit-{self.name}")
+        self.taken = self.taken or has_gone and not os.path.exists(self.path) and now()
         if self.comm:
             call("close_listener", self.listener)
-        elif self.taken and now() > self.taken + job["deadline"]:  # A listener cannot know that its peer has died.
+        elif self.taken and now() > self.taken + job["deadline"]:  # NCCL's bootstrap would have said that its peer has gone.
             call("close_listener", self.listener)
             self.end("unvisited")
 

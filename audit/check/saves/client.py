@@ -28,7 +28,7 @@ def state(mark):
 
 note("started")
 board[me, 0], board[me, 3] = os.getpid(), host
-os.environ["GRAYWIRE_JOIN_TIMEOUT"] = str(job["join_timeout"])
+os.environ.update(GRAYWIRE_JOIN_TIMEOUT=str(job["join_timeout"]), GLOO_SOCKET_IFNAME="n99")
 dist.init_process_group(job["backend"], timeout=datetime.timedelta(seconds=job["deadline"]))
 mesh, name = init_device_mesh("cpu", (size,)), torch.tensor([random.SystemRandom().randrange(1, 1 << 20)])
 dist.broadcast(name, 0)

@@ -31,8 +31,7 @@ class Judge(judge.Judge):
             self.counts[f"loads from {load['source']}"] += 1
             self.rule("D351", "a load gives one whole save, the same on every rank",
                       load["sound"] and load["marks"] == firsts.setdefault(load["launch"], [mark]) and (not mark or mark in self.begun), lambda: self.when(load))
-            lost_both = [fault for fault in self.faults if fault.get("both") and fault["from"] < load["t"]]
-            owed = [save for save in self.returned.values() if save["t"] < load["began"] and (save["on_disk"] or not any(save["t"] < fault["t"] + 15 for fault in lost_both[-1:]))]
+            owed = [save for save in self.returned.values() if save["t"] < load["began"]]
             if last := max(owed, key=lambda save: save["t"], default=None):
                 self.rule("B10 D351", "a load gives no earlier save than the last that has returned", mark in self.begun and self.begun[mark]["t"] >= self.begun[last["mark"]]["t"],
                           lambda: f"{self.when(load)}, but {self.when(last)}")
@@ -45,6 +44,11 @@ class Judge(judge.Judge):
         for event in self.of["stepping"] + self.of["saving"]:
             of[event["launch"]].append(event)
         self.figures["sizes of jobs"] = [events[0]["size"] for events in of.values()]
+        begun = sorted({event["launch"]: event["t"] for event in reversed(self.of["started"])}.items(), key=lambda job: job[1])
+        for (old, since), (_, start) in zip(begun, begun[1:]):
+            idle = max([since] + [event["t"] for event in of.get(old, ()) if event["t"] < start] + [fault["t"] for fault in self.faults if fault["from"] < start and not fault.get("killed")])
+            if not any(fault.get("killed") and fault["t"] > since and fault["from"] < start for fault in self.faults):  # A new launcher has its imports to do.
+                self.rule("D350", "no job waits out the grace of ranks that have lost their lease", start - idle < 20, lambda: f"nothing ran from {idle - self.zero:.1f} to {start - self.zero:.1f} s")
         for launch, events in of.items():
             ousted = min((t for t in starts.values() if t > starts[launch]), default=self.over)
             woken = lambda event: any(fault["kind"] == f"host {event['host']} paused" and fault["until"] < event["t"] < fault["t"] + LEASE for fault in self.faults)

@@ -1,9 +1,9 @@
-"""What is done to the job of client.py. One host is struck at a time, and so no save may be lost."""
+"""What is done to the job of client.py. No two hosts lose their memory at once, and so no save may be lost."""
 import signal
 from time import monotonic as now, sleep
 
 from starts.trials import Launched
-from trials import WAYS, hold, trial
+from trials import WAYS, at_once, hold, trial
 
 
 class Elastic(Launched):
@@ -62,14 +62,29 @@ def long_saves_halves(*where):
     w = Elastic(*where, 2, 4, 1)
     w.start()
     for friend in w.dice.sample([1, 2, 3], 3):
-        with w.fault("two hosts are lost at once", lambda: None, lambda: None, both=True):
-            hold(lambda: w.part([0, friend]), w.dice.choice([2.2, 7]), w.dice.uniform(0.1, 0.6))
+        hold(lambda: w.part([0, friend]), w.dice.choice([2.2, 7]), w.dice.uniform(0.1, 0.6))
         w.whole()
         first, second = w.dice.sample([1, 2, 3], 2)
         with w.power_off(first):
             w.whole(hosts=3)
             with w.dice.choice([w.power_off, w.freeze])(second):
                 w.whole(hosts=2)
+        if not w.whole():
+            break
+    return w
+
+
+@trial(4)
+def long_saves_neighbours(*where):
+    """Two hosts that share copies are struck within a moment. At most one of them loses its memory without notice."""
+    w = Elastic(*where, 2, 5, 1)
+    w.start()
+    drain, silence = lambda host: w.order(host, signal.SIGUSR1), lambda host: w.silence(host, "both")
+    pairs = [(drain, drain), (drain, w.power_off), (drain, silence), (w.freeze, w.freeze), (silence, w.power_off), (w.pause_launcher, w.kill_launcher), (drain, w.freeze), (silence, silence)]
+    for pair in w.dice.sample(pairs, len(pairs)):
+        place = w.dice.randrange(5)
+        faults = [fault(w.holder((place + n) % 5)) for n, fault in enumerate(pair)]
+        at_once(*((lambda fault=fault: fault, w.dice.uniform(3, 9), w.dice.uniform(0.1, 0.5)) for fault in faults))
         if not w.whole():
             break
     return w
