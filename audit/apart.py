@@ -8,12 +8,11 @@ those, if a call is good on one member and failed on another, or if an engine's 
 
 import argparse
 import collections
-import contextlib
 import multiprocessing
 import os
 import random
 import secrets
-import signal
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -70,15 +69,14 @@ def strike(dice: random.Random) -> None:
     """This process is soon killed, or paused until about when the next round is under way."""
     pause = f"kill -STOP $0; sleep {dice.uniform(1.5, 4)}; kill -CONT $0"
     command = ["sh", "-c", dice.choice(["kill -KILL $0", pause]), str(os.getpid())]
-    threading.Timer(dice.uniform(0, 0.05), subprocess.call, [command]).start()
+    threading.Timer(dice.uniform(0, 0.15), subprocess.call, [command]).start()
 
 
 def side_group(turn: int, who: int) -> Any:
     store = dist.PrefixStore("side", dist.FileStore(f"{folder}/side{turn}"))
+    make: Any = _new_process_group_helper
     with graywire.torch.separate_job(KEY):
-        group, _ = _new_process_group_helper(
-            TRAINERS + 1, who, [], "graywire", store, group_name=f"side{turn}", timeout=JOIN
-        )
+        group, _ = make(TRAINERS + 1, who, [], "graywire", store, f"side{turn}", timeout=JOIN)
     _world.pg_group_ranks[group] = {it: it for it in range(TRAINERS + 1)}
     dist.barrier(group)
     group.set_timeout(DEADLINE)
@@ -149,8 +147,7 @@ def main() -> int:
             process.join(90)
     for process in lasting + struck:
         process.join(90)
-        with contextlib.suppress(ProcessLookupError):
-            process.exitcode is None and os.kill(process.pid, signal.SIGKILL)
+        process.kill()
     calls, counts = collections.defaultdict(set), collections.Counter[str]()
     for name, mark, outcome in map(str.split, (folder / "record").read_text().splitlines()):
         calls[name, mark].add(outcome)
@@ -158,7 +155,7 @@ def main() -> int:
     bad = {call: it for call, it in calls.items() if "WRONG" in it or {"OK", "StepFailed"} <= it}
     statuses = [it.exitcode for it in lasting]
     print(f"{dict(counts)}; exits {statuses}; {'BROKE' if bad else 'no sum was wrong'} {bad or ''}")
-    subprocess.call(["rm", "-rf", folder])
+    shutil.rmtree(folder)
     return bool(bad) or any(it != 0 for it in statuses)
 
 
