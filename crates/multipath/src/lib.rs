@@ -32,6 +32,7 @@ mod duplicates;
 mod event;
 mod gossip;
 mod health;
+mod jitter;
 mod latency;
 mod layer;
 mod load;

@@ -30,6 +30,7 @@ use rustc_hash::FxHashMap;
 use crate::board::{Board, PathReport};
 use crate::health::Health;
 use crate::health::Path;
+use crate::jitter::Jitter;
 use crate::latency::Latency;
 use crate::load::ByteCounts;
 use crate::message::Routed;
@@ -44,6 +45,8 @@ const NOISE: u32 = 4;
 const SHED_AFTER: Duration = Duration::from_millis(4);
 /// A silence of over a quarter of this is no accident of scheduling, and teaches no patience.
 const MOST_PATIENCE: Duration = Duration::from_millis(100);
+/// A message is overdue once it has taken this many times as long as usual, or half as long again if its path often does.
+const OVERDUE: f32 = 2.5;
 /// A NIC is at full speed from this part of the peak rate, which a burst overstates.
 const FULL_SPEED: f32 = 0.5;
 /// With no more in flight than this a NIC counts as idle. So small calls keep to one rail, where
@@ -87,7 +90,7 @@ pub(crate) struct Scheduler {
     path_counts: FxHashMap<EndpointId, (u32, u32)>,
     own_bytes: FxHashMap<NicId, ByteCounts>,
     /// How long the last few messages took by each NIC that this rank drives, on paths that keep up.
-    latest: FxHashMap<NicId, Duration>,
+    latest: FxHashMap<NicId, (Duration, Jitter)>,
     /// What has lately been diverted to each NIC, so that the next message can go to the one with least.
     diverted_bytes: FxHashMap<NicId, usize>,
     /// Since when this rank's NIC has been far behind some other.

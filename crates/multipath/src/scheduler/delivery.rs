@@ -1,12 +1,13 @@
 //! Measures each path's delivery times, compares them with the other rails', and tells the server's other ranks.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use graywire_topology::EndpointId;
 use graywire_wire::Time;
 use smallvec::SmallVec;
 
-use super::{FULL_SPEED, MOST_PATIENCE, NOISE, Scheduler};
+use super::{FULL_SPEED, MOST_PATIENCE, NOISE, OVERDUE, Scheduler};
 use crate::Striping;
 use crate::baseline::Baseline;
 use crate::board::PathReport;
@@ -15,6 +16,8 @@ use crate::load::NicLoad;
 
 /// What is left of that peak after each delivery.
 const PEAK_KEPT: f32 = 0.999;
+/// A rank has so many peers at a level of the trees. Its paths to others may no longer be in the plan.
+const RECENT_PEERS: usize = 7;
 
 impl Scheduler {
     /// Notes that a message has been given to `path`.
@@ -87,11 +90,7 @@ impl Scheduler {
         *time = if time.is_zero() { took } else { (3 * *time + took) / 4 };
         *time = (*time).min(2 * took.max(NOISE * self.granularity));
         let report = state.report;
-        if !report.is_slow {
-            self.board.publish_latest((self.board.latest_of(self.paths.rank) + took) / 2);
-            let latest = self.latest.entry(self.paths.map.nic_of(path.near)).or_default();
-            *latest = (*latest + took) / 2;
-        }
+        self.set_standard(now, path, (took, report.is_slow), health);
         let is_quick = report.delivery_time < NOISE * self.granularity && repeats < 0.01;
         if self.striping == Striping::Static || is_quick && !report.is_slow {
             return self.publish(path, report);
@@ -109,8 +108,37 @@ impl Scheduler {
         self.publish(path, report);
     }
 
+    /// Follows how long messages take by `path`'s NIC, which is what the other rails are held to.
+    fn set_standard(
+        &mut self,
+        now: Time,
+        path: Path,
+        (took, is_slow): (Duration, bool),
+        health: &Health,
+    ) {
+        let usual = (took > NOISE * self.granularity).then(|| self.baseline(path, health).time);
+        let (latest, jitter) = self.latest.entry(self.paths.map.nic_of(path.near)).or_default();
+        if let Some(usual) = usual.flatten().filter(|it| took > it.mul_f32(OVERDUE)) {
+            jitter.handle_late(now, took, usual);
+        }
+        let least = jitter.allowance(now);
+        let next = |latest: Duration| least.max(if is_slow { latest } else { (latest + took) / 2 });
+        *latest = next(*latest);
+        self.board.publish_latest(next(self.board.latest_of(self.paths.rank)));
+    }
+
     pub fn publish_load(&self) {
         self.board.publish_in_flight(self.own_bytes.values().map(|it| it.in_flight).sum());
+    }
+
+    /// Of the paths that have delivered payload last.
+    pub fn median_delivery_time(&self) -> Duration {
+        let all = self.states.values().map(|it| (Reverse(it.progress_at), it.report.delivery_time));
+        let mut recent = SmallVec::<[_; 64]>::from_iter(all.filter(|it| !it.1.is_zero()));
+        recent.sort_unstable();
+        recent.truncate(RECENT_PEERS * self.homes().len());
+        recent.sort_unstable_by_key(|it| it.1);
+        recent.get(recent.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |it| it.1)
     }
 
     /// How one of this rank's endpoints is doing.
@@ -143,7 +171,7 @@ impl Scheduler {
             // One path's time may date from before its NIC's queue had grown.
             if !report.delivery_time.is_zero() {
                 report.delivery_time = report.delivery_time.max(match owner == self.paths.rank {
-                    true => self.latest.get(&near).copied().unwrap_or_default(),
+                    true => self.latest.get(&near).map_or(Duration::ZERO, |it| it.0),
                     false => self.board.latest_of(owner),
                 });
             }

@@ -5,15 +5,13 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 use smallvec::SmallVec;
 
-use super::{MOST_PATIENCE, NOISE, Scheduler};
+use super::{MOST_PATIENCE, NOISE, OVERDUE, Scheduler};
 use crate::Striping;
 use crate::board::PathReport;
 use crate::health::{Health, Path};
 
 /// While most rails are silent alike, a silence must last this many times as long to be a stall.
 const ALIKE: u32 = 8;
-/// A message is overdue once it has taken this many times as long as usual, or half as long again if its path often does.
-const OVERDUE: f32 = 2.5;
 const PATIENCE_HALF_LIFE: Duration = Duration::from_secs(10);
 
 impl Scheduler {
