@@ -28,6 +28,7 @@ mod dealer;
 mod demand;
 mod dispatch;
 mod garbage;
+mod laggards;
 mod links;
 mod loan;
 mod lookout;

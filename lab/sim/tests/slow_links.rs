@@ -1,0 +1,50 @@
+//! Direct mode where the links are the limit: how much of their rate a step gets, and slow servers.
+
+use graywire_engine::Event;
+use graywire_scenario::{Options, Scenario};
+
+/// The last step's milliseconds, and the servers that any plan spared. Eight servers sum 12 MB a step.
+fn run(events: &str) -> (f64, Vec<u32>) {
+    let file = format!(
+        "[fabric]\nswitches = \"plain\"\nsubnets = \"rail\"\nshared_nics = true\nservers = 8\n\
+         nics = 2\nservers_per_leaf = 8\nspines = 1\nnic_rate = \"120Mbit\"\nframe_bytes = 8900\n\
+         link_delay = \"750us\"\nqueue_frames = 500\n\
+         [job]\nsteps = 6\ncompute = \"1ms\"\ndeadline = \"60s\"\ndetection = \"off\"\n\
+         buckets = [\"2 x bf16[3000000]\"]\n{events}"
+    );
+    let scenario = Scenario::parse(&file, &Options::default()).unwrap();
+    let run = graywire_sim::run(&scenario).unwrap();
+    let report = graywire_judge::Report::new(&scenario, &run, &run);
+    assert!(report.finished && report.promises.exact && report.promises.agreed, "{report}");
+    let plans = run.observations.iter().filter_map(|it| match &it.event {
+        Event::Replanned { degraded, .. } => Some(degraded.iter().map(|it| it.server)),
+        _ => None,
+    });
+    let mut spared = Vec::from_iter(plans.flatten());
+    spared.sort_unstable();
+    spared.dedup();
+    (report.steps[5].comm_ms, spared)
+}
+
+fn slow(target: &str) -> String {
+    format!("[[event]]\ntarget = \"{target}\"\nkind = \"slow\"\nfraction = 0.4\n")
+}
+
+/// An ordered sum's bytes would take 700 ms.
+#[test]
+fn like_servers_fill_their_links_and_none_is_spared() {
+    let (ms, spared) = run("");
+    assert!(ms < 700.0 * 1.15 / 0.9 && spared.is_empty(), "{ms} ms, {spared:?}");
+}
+
+/// With a full share of the work its bytes would take 2 s.
+#[test]
+fn a_slow_server_only_gives_its_input_and_takes_the_result() {
+    let (ms, spared) = run(&slow("s3"));
+    assert!(ms < 1400.0 && spared == [3], "{ms} ms, {spared:?}");
+}
+
+#[test]
+fn one_slow_link_is_left_to_the_scheduler() {
+    assert!(run(&slow("s3.n1")).1.is_empty());
+}
