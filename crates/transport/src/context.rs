@@ -60,8 +60,10 @@ impl FlowContext {
 
     /// Whether the link is so fast that a whole piece at once is no burden to its queues.
     pub fn has_fast_link(&self) -> bool {
-        self.config
-            .is_fast(self.coupled.whole_bytes(), self.allows_trains && !self.has_standing_queue())
+        // A queue that is meant to be long has room for a piece too.
+        let has_room = !self.has_standing_queue()
+            || self.queue_target.get(&self.config) > 4 * self.config.queue_time();
+        self.config.is_fast(self.coupled.whole_bytes(), self.allows_trains && has_room)
     }
 
     /// Tells the search for the path's MTU what has arrived at `peer`, and what has not.

@@ -137,17 +137,18 @@ impl CoupledWindow {
     }
 
     /// Takes what an acknowledgement has shown one flow, which spreads its window over `period`.
+    /// Returns whether the NIC's queue has [run dry](Throttle::take_run_dry).
     pub fn update(
         &mut self,
         now: Time,
         config: &TransportConfig,
         feedback: Feedback,
         period: Duration,
-    ) {
+    ) -> bool {
         if config.oversubscribed.is_some() {
-            return;
+            return false;
         }
-        let Ok(mut throttle) = self.controller.throttle.try_lock() else { return };
+        let Ok(mut throttle) = self.controller.throttle.try_lock() else { return false };
         let frame = config.increase_bytes() as f32 / MOST_BYTES;
         let is_limited = std::mem::take(&mut self.was_limited);
         let has_changed =
@@ -158,10 +159,12 @@ impl CoupledWindow {
             self.controller.bytes.store((throttle.part * MOST_BYTES) as usize, Relaxed);
             self.controller.queueing_ns.store(throttle.queueing.as_nanos() as u64, Relaxed);
         }
+        let has_run_dry = throttle.take_run_dry();
         drop(throttle);
         let bytes = self.bytes();
         if std::mem::replace(&mut self.paced_bytes, bytes) != bytes || has_changed {
             self.pace.set(bytes, period, burst_bytes(bytes, period, feedback.target).min(bytes));
         }
+        has_run_dry
     }
 }

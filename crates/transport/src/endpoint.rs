@@ -22,6 +22,7 @@ use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
 use crate::detour::AckCopy;
 use crate::held::DelayedAcks;
+use crate::outage::Reticence;
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::Receiver;
 use crate::sender::Sender;
@@ -46,6 +47,7 @@ pub struct Endpoint {
     queued: u64,
     /// The peers whose links are a bottleneck.
     bottlenecks: BTreeSet<Rank>,
+    reticence: Reticence,
 }
 
 impl Endpoint {
@@ -82,6 +84,7 @@ impl Endpoint {
             held: DelayedAcks::default(),
             queued: 0,
             bottlenecks: BTreeSet::new(),
+            reticence: Reticence::default(),
         }
     }
 
@@ -281,6 +284,11 @@ impl Endpoint {
         self.context.outage.handle_heard(now);
     }
 
+    /// Says whether this NIC's link is faulty, while a peer that returns from an outage would not wait for that news.
+    pub fn set_reticent(&mut self, is_reticent: bool) {
+        self.reticence.is_wanted = is_reticent;
+    }
+
     /// Takes silence for no outage, until [`handle_heard`](Self::handle_heard) is next called.
     pub fn forget_outage(&mut self) {
         self.context.outage = Default::default();
@@ -325,7 +333,9 @@ impl Endpoint {
         let FlowContext { config, coupled, queue_target, waiting, .. } = &self.context;
         let standing =
             self.has_standing_queue().then(|| coupled.queueing().min(config.queue_time()));
-        let full = (*waiting >= 2 * config.queue_time()).then(|| queue_target.get(config));
+        let longest = 2 * config.queue_time();
+        let full =
+            (*waiting >= longest).then(|| queue_target.get(config).min(*waiting / 2).min(longest));
         standing.max(full).unwrap_or_default() / 2
     }
 

@@ -65,7 +65,7 @@ pub(crate) struct Receiver {
     newest: u16,
     /// Whether the latest frame came in a train.
     was_train: bool,
-    arrived_at: Time,
+    pub arrived_at: Time,
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
     marked: u32,

@@ -68,6 +68,7 @@ pub(crate) struct Throttle {
     round: Round,
     lossless_rounds: u8,
     heavy_loss: HeavyLoss,
+    has_run_dry: bool,
 }
 
 impl Throttle {
@@ -80,6 +81,7 @@ impl Throttle {
             round: Round::default(),
             lossless_rounds: u8::MAX,
             heavy_loss: HeavyLoss::default(),
+            has_run_dry: false,
         }
     }
 
@@ -105,6 +107,12 @@ impl Throttle {
         has_ended
     }
 
+    /// Whether, since this was last asked, a queue beyond the limit was gone a round trip later, while the
+    /// window was full. That was a stall or a burst, and the link has been idle for want of a longer queue.
+    pub fn take_run_dry(&mut self) -> bool {
+        std::mem::take(&mut self.has_run_dry)
+    }
+
     /// Whether it is long since anything but delay has cut the window.
     pub fn is_lossless(&self) -> bool {
         self.lossless_rounds >= 64
@@ -125,6 +133,8 @@ impl Throttle {
 
     fn end_round(&mut self, round: &Round, feedback: &Feedback, limit: Duration, frame: f32) {
         let queueing = round.queueing.unwrap_or_default();
+        self.has_run_dry |=
+            self.queueing > limit && queueing < self.queueing / 8 && round.was_limited;
         let is_falling = queueing < std::mem::replace(&mut self.queueing, queueing) / 8 * 7;
         // Half of the way to a queue somewhat under `longest`, since the answer takes a round trip to show.
         let aim = |present: Duration, longest: Duration| {

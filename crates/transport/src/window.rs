@@ -50,6 +50,7 @@ pub(crate) struct CongestionWindow {
     /// How many flows do.
     threads: usize,
     marks: Marks,
+    has_run_dry: bool,
     marked_at: Option<Time>,
     base_rtt: BaseRtt,
     /// What all senders together may have in flight toward the receiver: the wire, and part of the last queue.
@@ -80,6 +81,7 @@ impl CongestionWindow {
             whole_bytes: 0,
             threads,
             marks: Marks::default(),
+            has_run_dry: false,
             marked_at: None,
             base_rtt: BaseRtt::default(),
             capacity_bytes,
@@ -189,9 +191,10 @@ impl CongestionWindow {
         if self.throttle.change(|it| it.update(now, &feedback, limit, frame)) {
             let Marks { acks, marked, .. } = std::mem::take(&mut self.marks);
             let assured = self.assured_part(config);
-            self.throttle.change(|it| {
+            self.has_run_dry = self.throttle.change(|it| {
                 it.scale(1.0 - MARK_PENALTY * marked as f32 / (255.0 * acks as f32));
                 it.part += assured / 16.0;
+                it.take_run_dry()
             });
         }
         if news.lost > 0 && self.is_congested(now, rtt) && !self.marks.is_paid {
@@ -212,6 +215,11 @@ impl CongestionWindow {
         let part = |it: Grant| self.capacity_bytes * usize::from(it.share) / usize::from(u16::MAX);
         self.resize(config, part(ack.grant), part(Grant::even(self.senders)));
         Some(feedback)
+    }
+
+    /// See [`Throttle::take_run_dry`].
+    pub fn take_run_dry(&mut self) -> bool {
+        std::mem::take(&mut self.has_run_dry)
     }
 
     /// Whether the path has marked frames within the last couple of round trips.

@@ -48,6 +48,12 @@ impl Endpoint {
         {
             return Some(());
         }
+        if segment.bare
+            && !id.urgent
+            && known.is_some_and(|it| self.reticence.ignores(now, it.arrived_at))
+        {
+            return Some(());
+        }
         let new = || Box::new(Receiver::new(context, stream, id.urgent));
         let receiver = self.receivers.entry(id).or_insert_with(new);
         if receiver.stream() != stream {

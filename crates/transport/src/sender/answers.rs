@@ -80,8 +80,11 @@ impl Sender {
         let target = context.queue_target.update(now, &context.config, &news);
         let feedback =
             self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes, target);
-        if let Some(feedback) = feedback.filter(|_| self.is_coupled) {
-            context.coupled.update(now, &context.config, feedback, self.window.period);
+        if let Some(feedback) = feedback.filter(|_| self.is_coupled)
+            && context.coupled.update(now, &context.config, feedback, self.window.period)
+                | self.window.take_run_dry()
+        {
+            context.queue_target.lengthen();
         }
         if news.lost > 0 && self.window.is_congested(now, &self.rtt) {
             counts.marked = news.lost;
