@@ -218,6 +218,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.
 - [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.
 - [passes-and-waits.md](passes-and-waits.md): a large call is busy with memory and packets, and hardly waits; every shape beside Open MPI; and why a lost NIC changes no plan while links keep up.
+- [slow-links.md](slow-links.md): stalls looked like queues and left the links idle; rails that excuse each other send few second copies; and how a slow server is found and spared.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
 - [beside-the-release.md](beside-the-release.md): `4cbba83b` beside `7b8df9d9` and the rivals; large calls on 2 x 8 are up to twice as fast as they were, and most aims for speed are missed.

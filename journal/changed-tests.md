@@ -2078,6 +2078,7 @@ Not yet read by another. Leases and the `Reader` message are deleted, since only
 | The engine's job tests, and `lab/fuzz` | One rank in 64 took offers, or could be made to | None does, but in that test | Likewise |
 
 ## Short calls
+## With slow servers
 
 Not yet read by another.
 
@@ -2097,3 +2098,4 @@ Not yet read by another.
 | `probes_stay_within_twice_their_rate_and_yield_to_traffic` | At most 12,500 and 25,000 | 10,000 and 20,000 | They follow the default |
 | `false_alarms_of_4096_links_are_far_below_one_an_hour` | 25,000 probes a second, in rounds of 800 | 20,000, in rounds of 1,280. The limit is the same | It follows the derivation |
 | `python/tests/test_fabric.py` | nftables lost the frames | An eBPF program loses the same shares | [The old wire charged agents for each other](leaves-and-spines.md#the-wire) |
+| The judge's count of false reroutes | Any smaller share counted, unless a fault of that server explained it | A plan that spares a server as slow does not count if a tenant or a pause struck most of its links or ranks. It still counts otherwise | [Such a server is slow](slow-links.md#slow-servers), and no link is left. P4 now says so. `a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy` has both sides |

@@ -1,6 +1,6 @@
 # R16: A rank that was out of touch sends into a link that has been left
 
-**State:** partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
+**State:** partly mended. Cuts of under 100 ms are left, and the attempt at them failed.
 
 **How it showed.** A server was cut off while a link elsewhere went gray. When it came back, payload entered that link, 352 ms after the onset.
 

@@ -13,7 +13,7 @@ use graywire_plan::{Layout, Member};
 use graywire_wire::Time;
 
 /// Delivery times under this count as this long. Shorter ones come and go with a host's scheduler.
-const LEAST_TIME: Duration = Duration::from_millis(10);
+pub(crate) const LEAST_TIME: Duration = Duration::from_millis(10);
 /// How many members of a server speak for it.
 const REPORTERS: usize = 3;
 /// What each server adds to the time between one member's reports, which bounds what member 0 gets.

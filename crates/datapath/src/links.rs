@@ -13,6 +13,7 @@ use graywire_wire::{Rank, Time};
 use crate::compute::Processor;
 use crate::config::{CarrierKind, Config, Detection, Uplinks};
 use crate::counters::NicCounters;
+use crate::laggards::LEAST_TIME;
 use crate::message::{Header, Message, Words};
 use crate::names::GroupId;
 use crate::neighbours::Neighbours;
@@ -249,7 +250,9 @@ impl Links {
             let (time, unsampled_bytes) = &mut self.delivery_time;
             *unsampled_bytes += bytes;
             if *unsampled_bytes >= SAMPLE_BYTES {
-                *time = (15 * *time + self.multipath.median_delivery_time()) / 16;
+                // One pause must not pass for a slow server.
+                let most = 4 * LEAST_TIME.max(*time);
+                *time = (15 * *time + self.multipath.median_delivery_time().min(most)) / 16;
                 *unsampled_bytes = 0;
             }
         }
