@@ -3,8 +3,9 @@
 
     slow_links.py --rates 7*60,20 --stolen 7*5,40 target/release/examples/whole_steps
 
-Each server is a network namespace, which no packet leaves, and has a process for its tunnel. Each program is a
-build of `whole_steps`, perhaps with variables: `PROGRAM:GRAYWIRE_DETECTION=off`. They run in turn, and each gets one line.
+Each server is a network namespace, which no packet leaves, and has a process for its tunnel. Each
+program is a build of `whole_steps`, perhaps with variables: `PROGRAM:GRAYWIRE_DETECTION=off`. They
+run in turn, and each gets one line.
 """
 
 import argparse
@@ -136,7 +137,9 @@ def describe(args: argparse.Namespace, batches: list[tuple[dict[str, Any], ...]]
     )
 
 
-def run_job(args: argparse.Namespace, tunnels: list[int], text: str, port: int, folder: str) -> None:
+def run_job(
+    args: argparse.Namespace, tunnels: list[int], text: str, port: int, folder: str
+) -> None:
     program, *settings = text.split(":")
     variables = dict(os.environ) | {
         "WORLD_SIZE": str(len(args.rates) * args.ranks),
