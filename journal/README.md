@@ -162,7 +162,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [datapath-crate.md](datapath-crate.md): the seam between the engine and the data path, and why the engine's own share is not a `Worker`.
 - [one-loop.md](one-loop.md): one loop and one rule for polling, for the engine, the workers and the plugin.
 - [network-cost.md](network-cost.md): what packets cost, and the cliff that a stock kernel's socket buffers were.
-- [carried-calls.md](carried-calls.md): a small call's input is its vote, and its result goes with all evidence of its commit, which makes three hops of six.
+- [carried-calls.md](carried-calls.md): small calls need no plan. Their inputs were also their votes, which saved two hops and cost a promise, so that was undone.
 - [short-calls.md](short-calls.md): why 1 MiB had become slower, what a short call does without, and what each packet still costs.
 - [calm-turns.md](calm-turns.md): failure handling was only 6% of a small call's instructions, and the transport and the router are over half.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.

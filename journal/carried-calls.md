@@ -1,4 +1,6 @@
-# Small calls that ride on the votes
+# Small calls that need no plan
+
+[The last section](#the-promise-comes-back) has today's design. Those before it describe the three hops that it replaced.
 
 ## The problem
 
@@ -93,11 +95,53 @@ evidence, a close or a motion that leaves the results out, a lag that is always 
 - **The campaign ruled 1 seed in 400 needlessly fenced.** In each, most deciders were lost after a rank had voted. The judge takes `Held` for the vote, and that was at first reported when the result came.
 - **Three tests of the 15% failed, though they make no small call.** The simulator's first call, which finds the step, had moved the ranks' starts by microseconds, and the fourth server's early commit moved them again. [Those tests pass by their seeds](changed-tests.md#with-carried-calls).
 
+## The promise comes back
+
+Three hops had widened limit 3 of [the guarantees](../docs/guarantees.md). At `7b8df9d9` nobody was fenced in an all-reduce that some rank had never made, however many deciders were lost.
+With inputs for votes, a rank was fenced if most deciders were lost between two calls of a tight loop, or while the root waited for a straggler. The campaign's judge had to allow that.
+
+### No design keeps both
+
+Take a rank X that has made the call, has heard nothing since, and can reach no decider. The old promise has X told that the call failed. So no rank may return OK unless X has sent something more,
+and X may send that only once it knows that all have called, or it would be in doubt for a call that some rank never made. That is two hops from the last call. A rank that returned OK on those votes alone could be lost at once,
+and the rest could not tell that from its never having voted. So most of the deciders must know of all the votes first, which is a third hop.
+
+| Design | Hops among four servers | Messages | Verdict |
+|---|--:|--:|---|
+| The input is the vote | 3 | 9 | Breaks the promise. [The patch](carried-calls-three-hops.patch) brings it back |
+| The same, and a vote is withdrawn after 1 ms | 3 | 9 | Shortens the doubt beside a straggler, and leaves it in a loop. Not built |
+| Only deciders wait for the result, and all of them must accept | 3 or 4 | | Unsound: a majority that has accepted must commit, while a decider that it cannot reach fails the call. Not built |
+| Inputs to all, votes to all deciders, acceptances to all | 3 | 30 | The least that the argument allows. A message costs its sender 7 µs and a hop about 18, so it would be no quicker, and the root's proposal would no longer count as its acceptance. Not built |
+| **Parts up, the result down, and the usual commit** | 5 | 15 | Chosen |
+| The same, but up to four servers exchange their parts | 4 | 21 | No clear gain. [The patch](carried-calls-exchange.patch) has it |
+
+So `outcome/` and its model check are again those of `9fe4f9d0`, and no result goes into the log. A broadcast or a scatter from the first member skips the way up, since its result shows that the root has called.
+One from another member is planned, as is one with no data: a plan takes fewer hops for those, and lets two ranks that name different roots find that out while the first member is away.
+At most 32 KiB of results are between their start and their commit, because their messages pass all others.
+
+### What it costs
+
+`graywire perf`, 4 KiB, in µs. The figures are medians of rounds in turn, on 16 cores of an EPYC whose other cores were busy.
+
+| | The input is the vote | Up and down | Open MPI |
+|---|--:|--:|--:|
+| 4 x 1 | 80 | 119 | 31 |
+| 2 x 8 | 83 | 129 | 72 |
+
+On a slower EPYC, with the exchange and beside the other shape's race, 4 x 1 went from 189 to 240 (Open MPI: 42), and 2 x 8 from 202 to 265 (77).
+
+We expected the exchange to gain a fifth. In three races it took 130 against 122 and 144 against 149 on 4 x 1, and 116 against 126 on 3 x 1: the witness that returns last has five datagrams to send in a row.
+It also moved the timing of some tests. Between two servers the arbiter's trials met too few contests, and among more, seed 65,104,788 of `--forgetful` gave two causes for one failure, which looks like [X4906](bugs/X4906-two-rare-seeds-with-a-store-that-forgets.md) and was not traced.
+
+A trace of every turn shows where the 108 µs of a call up and down go. A turn spends 2.7 µs reading, 1.6 in the engine, 0.5 reporting, and **7 for each datagram that it sends,** nearly all in the kernel's veth and bridge.
+The path through one call has ten sends in a row. Open MPI's has two, at the same price.
+
+The mean is a quarter above that median. The probes' trains make about 12 µs of it. We blamed the rest on the timer that a caller sets each millisecond, and [had the engine's thread set it](carried-calls-reminder.patch).
+That showed in no race. Alone, the timer costs its core 8 µs a millisecond, and the thread's wake-ups cost 11 unless it has a core of its own. It was not kept.
+
 ## What is left
 
-- **The cost of a message and of a turn.** A call of four ranks is still about 480,000 instructions, from 556,000, and the profile is flat. The driver's turn and the hops through shared memory are as they were.
-- **The scenarios' first call is still planned,** which is not the product's path. Carry it, and find out why the three tests of the 15% then fail.
+- **4 x 1 misses 2.5 times Open MPI,** and would with an engine that cost nothing: ten sends in a row and five readings come to 84 µs, beside an aim of 78.
+- **512 servers take ten hops of the network again.** Fewer would need each speaker to send to hundreds.
 - **The step at 8 KiB.** The limit could depend on the root's fan-in.
-- **A root that leaves could say farewell,** so that the rest of a tight loop fail plainly and are not fenced.
-- **Not measured:** small calls beside a large one, ranks that sleep, and calls through PyTorch. The commit of a large step's buckets is unchanged.
-- **Not run:** the model check's two long, ignored tests.
+- **Not measured:** small calls beside a large one, and ranks that sleep.

@@ -1,4 +1,4 @@
-"""Trials of calls that are so small that they ride on the votes. They come in long asynchronous runs, so that nearly every fault finds several in mid-commit."""
+"""Trials of calls that are so small that they need no plan. They come in long asynchronous runs, so that nearly every fault finds several in mid-commit."""
 from trials import WAYS, chaos, common, splits, tempest, trial
 from world import Direct
 

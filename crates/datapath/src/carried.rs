@@ -1,5 +1,5 @@
-//! The arithmetic of *carried* calls, which are so small that their inputs ride on the votes and their result on the
-//! commit. They have no plan and no dataflow.
+//! The arithmetic of *carried* calls, which are so small that the tree of the votes carries their inputs up and
+//! their result down. They have no plan and no dataflow.
 //!
 //! Each member merges its input with its children's *parts*, and the root makes of those one result for all. Every
 //! member then takes its own output from that. So a reduce-scatter is an all-reduce, and a gather is an all-gather.
@@ -26,8 +26,10 @@ const MEMBER_BYTES: usize = size_of::<Member>();
 #[derive(Clone, Copy, Debug)]
 enum Merge {
     Sum(Reduction),
-    /// Only one member has an input.
+    /// Only the root has an input, so no parts go up.
     Pick,
+    /// Parts are empty, and say only that their members have made the call.
+    Wait,
     /// Each member has an input of so many bytes.
     Gather(usize),
 }
@@ -57,15 +59,20 @@ impl Carriage {
         let (sum, own) = (Merge::Sum(reduction), one * me as usize..one * (me as usize + 1));
         let at = |root: Member, bytes| if root == me { bytes } else { 0 };
         let (merge, input_bytes, result_bytes, output) = match *collective {
-            Collective::Barrier => (Merge::Pick, 0, 0, 0..0),
+            Collective::Barrier => (Merge::Wait, 0, 0, 0..0),
+            Collective::AllReduce if one == 0 => (Merge::Wait, 0, 0, 0..0),
+            // A plan takes fewer hops for the others that have no data, and for data from another root.
+            _ if one == 0 => return None,
             Collective::AllReduce => (sum, one, one, 0..one),
             Collective::Reduce(root) => (sum, one, one, 0..at(root, one)),
             Collective::ReduceScatter => (sum, all, all, own),
-            Collective::Broadcast(root) => (Merge::Pick, at(root, one), one, at(root, one)..one),
-            Collective::Scatter(root) => (Merge::Pick, at(root, all), all, own),
+            Collective::Broadcast(0) => (Merge::Pick, at(0, one), one, at(0, one)..one),
+            Collective::Scatter(0) => (Merge::Pick, at(0, all), all, own),
             Collective::AllGather => (Merge::Gather(one), one, all, 0..all),
             Collective::Gather(root) => (Merge::Gather(one), one, all, 0..at(root, all)),
-            Collective::AllToAll { .. } => return None,
+            Collective::Broadcast(_) | Collective::Scatter(_) | Collective::AllToAll { .. } => {
+                return None;
+            }
         };
         // An emulated link is so slow that a root could not afford more than a frame for each child.
         let network = &resources.network;
@@ -80,7 +87,12 @@ impl Carriage {
         })
     }
 
-    /// The length of the result. If it is zero the call needs nothing but its votes.
+    /// Whether parts go up. They need not if the root has the only input.
+    pub fn is_gathered(&self) -> bool {
+        !matches!(self.merge, Merge::Pick)
+    }
+
+    /// The length of the result.
     pub fn result_bytes(&self) -> usize {
         self.result_bytes
     }
@@ -93,41 +105,36 @@ impl Carriage {
         })
     }
 
-    /// The part for this member's parent, from its `input` and its `children`'s parts in a fixed order. The `trailer`
-    /// follows it.
+    /// The part for this member's parent, from its `input` and its `children`'s parts in a fixed order.
     pub fn merge(
         &self,
         input: &Bytes,
         children: &[Bytes],
-        trailer: &[u8],
         resources: &Resources,
     ) -> Result<Bytes, Malformed> {
-        let join = |parts: &[&[u8]]| concatenate(parts, resources);
-        let whole = match self.merge {
-            Merge::Sum(_) if children.is_empty() => input,
-            Merge::Pick => children.iter().find(|it| !it.is_empty()).unwrap_or(input),
+        match self.merge {
+            Merge::Sum(_) if children.is_empty() => Ok(input.clone()),
+            Merge::Pick | Merge::Wait => Ok(input.clone()),
             Merge::Gather(_) => {
                 let own = [&self.me.to_le_bytes()[..], input];
                 let parts = own.into_iter().chain(children.iter().map(|it| &it[..]));
-                return Ok(join(&Vec::from_iter(parts.chain([trailer]))));
+                let whole = Vec::from_iter(parts).concat();
+                Ok(fill(resources.heap.allocate(whole.len()), &whole))
             }
             Merge::Sum(reduction) => {
                 let (operands, mut room) = (operands(input, children), 2 * input.len() + 256);
                 let elements = input.len() / reduction.dtype.bytes();
                 loop {
-                    let mut block = resources.heap.allocate(room + trailer.len());
-                    let out = (*block).as_mut();
-                    let length =
-                        reduction.combine(Packing::Quick, &operands, elements, &mut out[..room])?;
+                    let mut block = resources.heap.allocate(room);
+                    let out = &mut (*block).as_mut()[..room];
+                    let length = reduction.combine(Packing::Quick, &operands, elements, out)?;
                     if length <= room {
-                        out[length..][..trailer.len()].copy_from_slice(trailer);
-                        return Ok(block.freeze(length + trailer.len()));
+                        return Ok(block.freeze(length));
                     }
                     room = length;
                 }
             }
-        };
-        Ok(if trailer.is_empty() { whole.clone() } else { join(&[whole, trailer]) })
+        }
     }
 
     /// The result, which the root makes likewise.
@@ -138,7 +145,7 @@ impl Carriage {
         resources: &Resources,
     ) -> Result<Bytes, Malformed> {
         let result = match self.merge {
-            Merge::Pick => self.merge(input, children, &[], resources)?,
+            Merge::Pick | Merge::Wait => input.clone(),
             Merge::Sum(reduction) => {
                 let mut block = resources.heap.allocate(self.result_bytes);
                 reduction.finish(&operands(input, children), (*block).as_mut())?;
@@ -181,9 +188,4 @@ fn operands<'a>(input: &'a Bytes, children: &'a [Bytes]) -> SmallVec<[Operand<'a
         false => Operand::Partial(part),
     };
     [input].into_iter().chain(children).map(operand).collect()
-}
-
-fn concatenate(parts: &[&[u8]], resources: &Resources) -> Bytes {
-    let whole = parts.concat();
-    fill(resources.heap.allocate(whole.len()), &whole)
 }

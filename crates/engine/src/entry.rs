@@ -6,7 +6,7 @@ use std::time::Duration;
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::{Carried, Evidence, Motion, Round, Ruling, Start};
+use crate::outcome::{Evidence, Motion, Round, Ruling, Start};
 use crate::views::View;
 use crate::{Cause, GroupId, Votes};
 
@@ -48,8 +48,6 @@ pub(crate) enum LogRecord {
     /// What this rank knows of the outcomes, where that is more than the log shows.
     Known {
         evidence: Evidence,
-        /// Those of the carried calls that it is about, as far as any member may lack them.
-        results: Vec<Carried>,
         /// The epoch's join, if this rank knows it to have committed.
         start: Option<Start>,
         /// The first reason for ending the epoch that it knows of, and the rank that gave it or is gone.
@@ -63,16 +61,14 @@ pub(crate) enum LogRecord {
     /// Evidence of who is stalling a call. It ends nothing.
     Report(Report),
     Close(Close),
-    /// It means something only by its place in the log. It has results as evidence has.
-    Motion(Motion, Vec<Carried>),
+    /// It means something only by its place in the log.
+    Motion(Motion),
 }
 
 /// How an epoch ended. It says all that a member needs, whatever else that one has read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Close {
     pub evidence: Evidence,
-    /// As in [`LogRecord::Known`].
-    pub results: Vec<Carried>,
     /// The epoch's join, if anyone is known to have seen it commit.
     pub start: Option<Start>,
     pub cause: Cause,
@@ -204,17 +200,7 @@ impl LogRecord {
     pub fn start(&self) -> Option<Start> {
         match *self {
             Self::Known { start, .. } | Self::Close(Close { start, .. }) => start,
-            Self::ReportCall { .. } | Self::Report(_) | Self::Motion(..) => None,
-        }
-    }
-
-    /// The results of carried calls that it brings, and whose they are.
-    pub fn results(&self) -> (u64, &[Carried]) {
-        match self {
-            Self::Known { evidence, results, .. }
-            | Self::Close(Close { evidence, results, .. }) => (evidence.roster, results),
-            Self::Motion(motion, results) => (motion.roster, results),
-            Self::ReportCall { .. } | Self::Report(_) => (0, &[]),
+            Self::ReportCall { .. } | Self::Report(_) | Self::Motion(_) => None,
         }
     }
 
@@ -252,21 +238,20 @@ impl LogRecord {
             }
             LogRecord::ReportCall { .. } => format!("testify/{incarnation}/{by}"),
             LogRecord::Close(it) => format!("{:x}/close", it.evidence.roster),
-            LogRecord::Motion(it, _) => format!("motion/{:x}/{:?}", it.roster, it.ruling),
+            LogRecord::Motion(it) => format!("motion/{:x}/{:?}", it.roster, it.ruling),
         }
     }
 
     fn fits(&self, ranks: u32) -> bool {
         let is_known = |stall: Option<Stall>| stall.is_none_or(|it| it.rank < ranks);
         match *self {
-            _ if self.results().1.iter().any(|it| it.number >= MAX_VOTE) => false,
             Self::Known { evidence, .. } | Self::Close(Close { evidence, .. })
                 if evidence.committed.max(evidence.proposed).max(evidence.round.number)
                     >= MAX_VOTE =>
             {
                 false
             }
-            Self::Motion(Motion { ruling: Ruling::Commit(count), .. }, _) => count < MAX_VOTE,
+            Self::Motion(Motion { ruling: Ruling::Commit(count), .. }) => count < MAX_VOTE,
             Self::Close(ref it) => it.cause.culprit().is_none_or(|it| it.rank < ranks),
             Self::Known { report: Some((by, FaultReport::Disagrees { with, .. })), .. } => {
                 by.max(with) < ranks
@@ -294,8 +279,7 @@ mod tests {
         let name = |by: Rank| {
             let (committed, limit) = (6 + u64::from(by.is_multiple_of(3)), 7 + u64::from(by % 2));
             let evidence = Evidence { committed, limit, ..Evidence::trouble(0) };
-            let log_record =
-                LogRecord::Known { evidence, results: Vec::new(), start: None, report: None };
+            let log_record = LogRecord::Known { evidence, start: None, report: None };
             LogEntry::LogRecord { group: GroupId::WORLD, epoch: 0, by, incarnation: 0, log_record }
                 .name()
         };

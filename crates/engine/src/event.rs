@@ -16,8 +16,7 @@ use crate::{Cause, GroupId};
 pub enum Event {
     /// The caller made a collective call; `seq` counts the communicator's collectives.
     Called { group: GroupId, seq: u64, step: u64, bytes: u64 },
-    /// This rank is ready to vote. It has its whole result, which it may not expose yet, or it has given its input to a
-    /// call that is carried.
+    /// This rank has its whole result, which it may not expose yet.
     Held { group: GroupId, seq: u64 },
     /// The result is in the caller's buffer.
     Returned { group: GroupId, seq: u64 },

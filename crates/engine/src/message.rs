@@ -9,7 +9,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::GroupId;
 use crate::entry::encode;
-use crate::outcome::{CallDigest, Carried, CommitMessage, Instance};
+use crate::outcome::{CallDigest, CommitMessage, Instance};
 
 /// Another rank's message, by whatever route it has come.
 pub(crate) type Message = graywire_datapath::Message<MessageKind>;
@@ -23,9 +23,12 @@ pub(crate) enum MessageKind {
     Splits {
         number: u64,
     },
+    /// The body is a child's part of a carried call, or its result from the parent.
+    Carried {
+        number: u64,
+        signature: u64,
+    },
     CommitMessage(CommitMessage),
-    /// The same for a carried call, whose [`Cargo`] is the body. With a result comes its lag.
-    Laden(CommitMessage, u8),
     /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
     /// With it comes the time that the sender has to settle a call.
     Entry(Purpose, Option<Hurry>),
@@ -65,30 +68,6 @@ pub(crate) enum MessageKind {
     AskWait(Duration),
     /// The body, if any, says what has kept the sender's caller away for most of that time.
     AnswerWait,
-}
-
-/// What a commit message brings of a carried call.
-pub(crate) enum Cargo {
-    /// With a vote for this number, the inputs of the sender's subtree.
-    Part(u64, Bytes),
-    /// With a proposal or a commit, the result of its last number.
-    Result(Carried),
-}
-
-impl Cargo {
-    /// What is in the `body` of a message that [is laden](MessageKind::Laden).
-    pub fn of(message: CommitMessage, lag: u8, mut body: Bytes) -> Option<Self> {
-        match message {
-            CommitMessage::Propose(count, _) | CommitMessage::Commit(count) => {
-                Some(Self::Result(Carried { number: count.checked_sub(1)?, lag, bytes: body }))
-            }
-            CommitMessage::Vote(number, _, arbiter) => {
-                body.truncate(body.len().checked_sub(arbiter.map_or(0, |it| size_of_val(&it)))?);
-                Some(Self::Part(number, body))
-            }
-            _ => None,
-        }
-    }
 }
 
 /// Why an entry is sent straight to a rank.
@@ -205,11 +184,6 @@ const SMALL_SEND_BYTES: u64 = 256 << 10;
 /// communicator or election has this number.
 const MESSAGES_STREAM: u64 = 4;
 
-/// A laden vote's arbiter, if it names one, follows its part.
-const LADEN_VOTE: u8 = 0x50;
-const LADEN_VOTE_WITH_ARBITER: u8 = 0x51;
-const LADEN_PROPOSAL: u8 = 0x52;
-const LADEN_COMMIT: u8 = 0x53;
 const ASK_WAIT: u8 = 0x23;
 const ANSWER_WAIT: u8 = 0x24;
 
@@ -218,6 +192,7 @@ impl MessageKind {
         let ms = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         match self {
             Self::Data(kind) => kind.pack(),
+            Self::Carried { number, signature } => (0x50, 0, number, signature),
             Self::CommitMessage(CommitMessage::Vote(number, digest, _)) => {
                 (1, digest.balance, number, digest.signature)
             }
@@ -229,15 +204,6 @@ impl MessageKind {
             }
             Self::CommitMessage(CommitMessage::Accept(count)) => (0x3e, 0, count, 0),
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
-            Self::Laden(CommitMessage::Vote(number, digest, arbiter), _) => {
-                let code = arbiter.map_or(LADEN_VOTE, |_| LADEN_VOTE_WITH_ARBITER);
-                (code, digest.lag.into(), number, digest.signature)
-            }
-            Self::Laden(message, lag) => {
-                let (_, _, count, arbiter) = Self::CommitMessage(message).pack();
-                let is_commit = matches!(message, CommitMessage::Commit(_));
-                (if is_commit { LADEN_COMMIT } else { LADEN_PROPOSAL }, lag.into(), count, arbiter)
-            }
             Self::Entry(purpose, hurry) => {
                 let spans = hurry.map(|it| [it.pace, it.left]).unwrap_or_default();
                 let [pace, left] = spans.map(|it| (Time::ZERO + it).0);
@@ -272,22 +238,10 @@ impl MessageKind {
 
     fn unpack_own((code, small, first, second): Words, body: &[u8]) -> Option<Self> {
         let time = || Duration::from_millis(small.into());
-        let (lag, signature) = (small as u8, second);
-        let laden_vote =
-            |it| CommitMessage::Vote(first, CallDigest { signature, balance: 0, lag }, it);
         Some(match code {
-            LADEN_VOTE => Self::Laden(laden_vote(None), 0),
-            LADEN_VOTE_WITH_ARBITER => {
-                let arbiter = Instance::new(u64::from_le_bytes(*body.last_chunk()?))?;
-                Self::Laden(laden_vote(Some(arbiter)), 0)
-            }
-            LADEN_PROPOSAL => {
-                Self::Laden(CommitMessage::Propose(first, Instance::new(second)), lag)
-            }
-            LADEN_COMMIT => Self::Laden(CommitMessage::Commit(first), lag),
             1 => Self::CommitMessage(CommitMessage::Vote(
                 first,
-                CallDigest { signature, balance: small, lag: 0 },
+                CallDigest { signature: second, balance: small },
                 postcard::from_bytes(body).ok(),
             )),
             2 => Self::CommitMessage(CommitMessage::Commit(first)),
@@ -319,6 +273,7 @@ impl MessageKind {
             0x21 => Self::Pong(time()),
             ASK_WAIT => Self::AskWait(time()),
             ANSWER_WAIT => Self::AnswerWait,
+            0x50 => Self::Carried { number: first, signature: second },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
             0x33 => Self::Canvass,

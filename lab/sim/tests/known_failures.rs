@@ -7,12 +7,13 @@
 use graywire_sim::campaign::{self, Family};
 
 /// `graywire campaign --speed --seeds 0..999` lists them. In the first, the only spine is dead, so one server can
-/// neither hear the verdict nor send anything into the link. In the second, hosts alone face a gray uplink.
+/// neither hear the verdict nor send anything into the link. In the second, hosts alone face a gray uplink. In the
+/// third they face a link that loses 5% among others that all lose 30%, which counts only if the job lasts long enough.
 #[test]
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
     let seeds = Vec::from_iter(misses.iter().map(|&(seed, _)| seed));
-    assert_eq!(seeds, [121, 301], "{misses:#?}");
+    assert_eq!(seeds, [121, 301, 751], "{misses:#?}");
 }
 
 /// In the first, the store is down and all ranks but one are paused. In the second, two calls differ while it is cut off.
@@ -261,7 +262,9 @@ fn a_verdict_that_its_leafs_fault_hid_is_not_false() {
 #[should_panic(expected = "had two causes")]
 fn known_issue_a_store_that_forgets_leaves_a_failure_one_cause() {
     for seed in [93_002_924, 93_009_796, 93_010_695, 93_010_919, 93_011_403, 93_017_760] {
-        assert_eq!(campaign::run_planned_seed(Family::Forgetful, seed).violations, []);
+        for run in [campaign::run_seed, campaign::run_planned_seed] {
+            assert_eq!(run(Family::Forgetful, seed).violations, []);
+        }
     }
 }
 

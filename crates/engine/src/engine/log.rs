@@ -23,8 +23,7 @@ impl Engine {
             if self.large_recovery_of(&entry).is_some() {
                 self.relayed.insert(entry.name());
             }
-            if let LogEntry::LogRecord { log_record: LogRecord::Motion(motion, _), .. } = &mut entry
-            {
+            if let LogEntry::LogRecord { log_record: LogRecord::Motion(motion), .. } = &mut entry {
                 motion.arbiter.take_if(|it| Some(*it) != self.effects.store_instance);
             }
             self.apply(entry);
@@ -61,7 +60,7 @@ impl Engine {
         match entry {
             LogEntry::Exited { .. } => self.unconfirmed.add(self.effects.now, patience, entry),
             // Only the store can rule on it.
-            LogEntry::LogRecord { log_record: LogRecord::Motion(..), .. } => {}
+            LogEntry::LogRecord { log_record: LogRecord::Motion(_), .. } => {}
             LogEntry::LogRecord { .. } => {
                 self.recent.add(self.effects.now, self.self_test.deadline(), entry.clone());
                 self.unconfirmed.add(self.effects.now, patience / 2, entry)

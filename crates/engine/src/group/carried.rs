@@ -1,170 +1,192 @@
-//! Runs *carried* calls: those that are so small that the input is the member's vote, and the result comes with the
-//! proposal or the commit. Among a few servers that is three hops, where a plan and a commit after it take six.
+//! Runs *carried* calls, which are so small that they need no plan: the tree of the votes carries their inputs up, and
+//! their result down. [`Carriage`](graywire_datapath::Carriage) does the arithmetic.
 //!
-//! [`Carriage`](graywire_datapath::Carriage) does the arithmetic, and [`crate::outcome`] sees to it that a result reaches whoever learns of its commit.
-//!
-//! A member that has voted cannot prove by itself that a call has failed. So, as for a broadcast, two witnesses save
-//! their votes until the root says that it has made the call: see [`Participant::hold_once_made`]. They skip that wait
-//! only in a tight loop, where it would add a hop to every call, and where some call is nearly always in mid-commit anyway.
+//! A member then votes, as it does for any call. Its input cannot be its vote, which would save two hops: only a member
+//! that has not voted can prove a failure when most of the deciders are lost. See `journal/carried-calls.md`.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use graywire_plan::Member;
-use graywire_wire::Time;
+use graywire_sum::Malformed;
 use smallvec::SmallVec;
 
 use super::Group;
-use super::executor::CarriedCall;
+use super::executor::CarriedStage;
 use crate::Event;
 use crate::compute::{Finished, JobId, Purpose};
 use crate::effects::Effects;
-use crate::message::{Cargo, MessageKind};
-#[cfg(doc)]
-use crate::outcome::Participant;
-use crate::outcome::{Carried, CommitMessage};
+use crate::message::MessageKind;
+use crate::outcome::CommitMessage;
 
-/// Commits that are closer than this make a run.
-const RUN_GAP: Duration = Duration::from_millis(1);
-/// A run of so many is a tight loop. The root counts two more, since it may have seen the run begin sooner.
-const LOOP_COMMITS: u32 = 16;
+/// How many bytes of results may be between their start and their commit. Their messages pass all planned calls' pieces.
+const WINDOW_BYTES: usize = 32 << 10;
+/// What the smallest result counts for in that window.
+const LEAST_BYTES: usize = 256;
 
 /// One epoch's carried calls.
 #[derive(Default)]
 pub(super) struct Carrying {
-    /// What has come with each child's vote for each call, until this member has voted.
-    parts: BTreeMap<(u64, Member), Bytes>,
-    /// How many commits the present run has had, and when it ends if no other comes.
-    run: u32,
-    run_ends_at: Time,
-    /// The root's last call, if it has yet to say that it has made it.
-    unannounced: Option<u64>,
+    /// For each call, the children's parts and the parent's result that have yet to be used, with their signatures.
+    arrivals: BTreeMap<(u64, Member), (u64, Bytes)>,
+    /// The calls that wait for room in the window, and those that are in it, with the room that each takes.
+    queued: VecDeque<(u64, usize)>,
+    started: VecDeque<(u64, usize)>,
+    started_bytes: usize,
 }
 
 impl Carrying {
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
+        self.arrivals.is_empty()
     }
 
-    /// Learns that the calls below `count` have committed.
-    pub fn handle_commit(&mut self, now: Time, count: u64) {
-        self.run = if now < self.run_ends_at { self.run.saturating_add(1) } else { 1 };
-        self.run_ends_at = now + RUN_GAP;
-        self.unannounced.take_if(|it| *it < count);
+    /// Takes a call that has just been made.
+    pub fn push(&mut self, number: u64, result_bytes: usize) {
+        self.queued.push_back((number, result_bytes.max(LEAST_BYTES)));
     }
 
-    pub fn next_wake(&self) -> Time {
-        self.unannounced.map_or(Time::NEVER, |_| self.loop_ends_at(LOOP_COMMITS + 2))
+    /// The next call that may start, now that those below `first` have ended.
+    fn poll_start(&mut self, first: u64) -> Option<u64> {
+        while let Some((_, bytes)) = self.started.pop_front_if(|it| it.0 < first) {
+            self.started_bytes -= bytes;
+        }
+        let next = self.queued.pop_front_if(|it| self.started_bytes + it.1 <= WINDOW_BYTES)?;
+        self.started_bytes += next.1;
+        self.started.push_back(next);
+        Some(next.0)
     }
 
-    /// Until when it is in a loop of at least so many `commits`.
-    fn loop_ends_at(&self, commits: u32) -> Time {
-        if self.run >= commits { self.run_ends_at } else { Time::ZERO }
+    fn senders(&self, number: u64) -> impl Iterator<Item = (Member, u64)> {
+        self.arrivals.range((number, 0)..=(number, Member::MAX)).map(|(key, it)| (key.1, it.0))
+    }
+
+    fn take(&mut self, number: u64, from: Member) -> Option<Bytes> {
+        self.arrivals.remove(&(number, from)).map(|it| it.1)
     }
 }
 
 impl Group {
-    /// Begins the call of this `number`, which has just been made.
-    pub(super) fn begin_carried(&mut self, number: u64, effects: &mut Effects) {
-        let Some(call) = self.epoch.executor.get(number) else { return };
-        let purpose = Purpose::Collective { epoch: self.epoch.number, number };
-        let id = JobId { group: self.membership.id, purpose, index: 0 };
-        let job = call.carried.as_ref().and_then(|it| it.carriage.take_input(id, &call.buffers));
-        if self.membership.me == 0 {
-            self.epoch.carrying.unannounced = Some(number);
-        }
-        match job {
-            Some(job) => {
-                let finished = effects.output.compute.start(effects.now, job);
-                finished.into_iter().for_each(|it| self.handle_input(number, it, effects));
+    /// Starts the calls for which the window has room.
+    pub(super) fn start_carried(&mut self, effects: &mut Effects) {
+        while let Some(number) = self.epoch.carrying.poll_start(self.epoch.executor.first()) {
+            let call = self.epoch.executor.get(number).filter(|_| !self.participant.has_quit());
+            let Some((call, carried)) = call.and_then(|it| Some((it, it.carried.as_ref()?))) else {
+                continue;
+            };
+            let purpose = Purpose::Collective { epoch: self.epoch.number, number };
+            let id = JobId { group: self.membership.id, purpose, index: 0 };
+            match carried.carriage.take_input(id, &call.buffers) {
+                Some(job) => {
+                    let finished = effects.output.compute.start(effects.now, job);
+                    finished.into_iter().for_each(|it| self.handle_input(number, it, effects));
+                }
+                None => self.gather(number, Bytes::new(), effects),
             }
-            None => self.contribute(number, Bytes::new(), effects),
         }
     }
 
     /// Takes the end of the job that copies a carried call's input.
     pub(super) fn handle_input(&mut self, number: u64, finished: Finished, effects: &mut Effects) {
         match finished.outcome {
-            Ok(input) => self.contribute(number, input.bytes, effects),
+            Ok(input) => self.gather(number, input.bytes, effects),
             Err(_) => self.dispute(number, self.membership.me, effects),
         }
     }
 
-    /// Has the root say which calls it has made, once the witnesses may be waiting for that.
-    pub(super) fn announce_carried(&mut self, now: Time) {
-        let carrying = &mut self.epoch.carrying;
-        let is_due = now >= carrying.next_wake();
-        if let Some(number) = carrying.unannounced.take_if(|_| is_due) {
-            self.participant.announce(number);
+    /// Takes a child's part of a call, or its result from the parent.
+    pub(super) fn handle_carried(
+        &mut self,
+        (number, from): (u64, Member),
+        (signature, body): (u64, Bytes),
+        effects: &mut Effects,
+    ) {
+        let is_neighbour = self.participant.tree().neighbours().any(|it| it == from);
+        if is_neighbour && number >= self.epoch.executor.first() {
+            self.epoch.carrying.arrivals.insert((number, from), (signature, body));
+            self.advance_carried(number, effects);
         }
     }
 
-    /// Takes the part or the result that has come with a commit message, before the message itself.
-    pub(super) fn handle_cargo(&mut self, from: Member, cargo: Cargo) {
-        let (epoch, roster) = (self.epoch.number, self.participant.evidence().roster);
-        match cargo {
-            Cargo::Part(number, part) if self.participant.awaits_vote(from, number) => {
-                self.epoch.carrying.parts.insert((number, from), part);
+    /// Disputes a call, carried or not, for which a neighbour has carried another. Otherwise it goes on as far as it can.
+    pub(super) fn advance_carried(&mut self, number: u64, effects: &mut Effects) {
+        let Some(call) = self.epoch.executor.get(number) else { return };
+        let signature = call.digest.signature;
+        let dissenter = self.epoch.carrying.senders(number).find(|it| it.1 != signature);
+        if let Some((with, _)) = dissenter {
+            return self.dispute(number, with, effects);
+        }
+        match self.climb(number, signature, effects) {
+            Ok(Some(result)) => self.hold_carried(number, result, effects),
+            Ok(None) => {}
+            Err(Malformed) => self.dispute(number, self.membership.me, effects),
+        }
+    }
+
+    /// Of four servers, one has no decider. The first witness tells it of a commit a hop before the root can.
+    pub(super) fn tell_bystander(&mut self, count: u64, effects: &mut Effects) {
+        let layout = &self.membership.layout;
+        if layout.servers() == 4 && self.participant.tree().witnesses[0] == self.membership.me {
+            let to = layout.members_of(2)[0];
+            self.context(effects).say(to, MessageKind::CommitMessage(CommitMessage::Commit(count)));
+        }
+    }
+
+    fn gather(&mut self, number: u64, input: Bytes, effects: &mut Effects) {
+        if let Some(carried) = self.epoch.executor.carried_mut(number) {
+            carried.stage = CarriedStage::Gathering(input);
+            self.advance_carried(number, effects);
+        }
+    }
+
+    /// Passes this member's part up once its children's have come, and gives the result once that has.
+    fn climb(
+        &mut self,
+        number: u64,
+        signature: u64,
+        effects: &mut Effects,
+    ) -> Result<Option<Bytes>, Malformed> {
+        let Some(carried) = self.epoch.executor.carried_mut(number) else { return Ok(None) };
+        let (tree, carrying) = (self.participant.tree(), &mut self.epoch.carrying);
+        let (carriage, mut part) = (&carried.carriage, None);
+        if let CarriedStage::Gathering(input) = &carried.stage {
+            let children = if carriage.is_gathered() { &tree.children[..] } else { &[] };
+            if carrying.senders(number).filter(|it| Some(it.0) != tree.parent).count()
+                < children.len()
+            {
+                return Ok(None);
             }
-            Cargo::Part(..) => {}
-            Cargo::Result(result) => self.participant.handle_result(epoch, roster, &result),
-        }
-    }
-
-    /// Sends this member's `vote` for a carried call to its `parent`, with its subtree's part.
-    pub(super) fn send_part(&mut self, parent: Member, vote: CommitMessage, effects: &mut Effects) {
-        let CommitMessage::Vote(number, _, arbiter) = vote else { return };
-        let (children, arbiter) =
-            (self.take_parts(number), arbiter.map(|it| it.get().to_le_bytes()));
-        let Some(CarriedCall { carriage, input }) = self.epoch.executor.carried(number) else {
-            return;
-        };
-        let trailer = arbiter.as_slice().as_flattened();
-        match carriage.merge(input, &children, trailer, &self.resources) {
-            Ok(part) => self.context(effects).send(parent, MessageKind::Laden(vote, 0), part),
-            Err(_) => self.dispute(number, self.membership.me, effects),
-        }
-    }
-
-    /// At the root, makes the result of a call that all have voted for.
-    pub(super) fn make_result(&mut self, number: u64, lag: u8, effects: &mut Effects) {
-        let children = self.take_parts(number);
-        let Some(CarriedCall { carriage, input }) = self.epoch.executor.carried(number) else {
-            return;
-        };
-        let (epoch, roster) = (self.epoch.number, self.participant.evidence().roster);
-        match carriage.finish(input, &children, &self.resources) {
-            Ok(bytes) => {
-                self.participant.handle_result(epoch, roster, &Carried { number, lag, bytes })
+            let parts = children.iter().filter_map(|&it| carrying.take(number, it));
+            let parts = SmallVec::<[Bytes; 8]>::from_iter(parts);
+            let Some(parent) = tree.parent else {
+                return carriage.finish(input, &parts, &self.resources).map(Some);
+            };
+            if carriage.is_gathered() {
+                part = Some((parent, carriage.merge(input, &parts, &self.resources)?));
             }
-            Err(_) => self.dispute(number, self.membership.me, effects),
+            carried.stage = CarriedStage::Awaiting;
         }
+        let parent = tree.parent.filter(|_| matches!(carried.stage, CarriedStage::Awaiting));
+        let result = parent.and_then(|it| carrying.take(number, it));
+        if result.as_ref().is_some_and(|it| it.len() != carried.carriage.result_bytes()) {
+            return Err(Malformed);
+        }
+        if let Some((parent, part)) = part {
+            self.context(effects).send(parent, MessageKind::Carried { number, signature }, part);
+        }
+        Ok(result)
     }
 
-    /// Keeps this member's output of a call until the call has committed.
-    pub(super) fn keep_result(&mut self, number: u64, result: &Bytes) {
-        if let Some(call) = self.epoch.executor.get_mut(number)
-            && let Some(carried) = &call.carried
-        {
-            call.result = carried.carriage.output(result);
-        }
-    }
-
-    fn contribute(&mut self, number: u64, input: Bytes, effects: &mut Effects) {
+    /// Passes the result down, keeps this member's output until the commit, and votes.
+    fn hold_carried(&mut self, number: u64, result: Bytes, effects: &mut Effects) {
         let Some(call) = self.epoch.executor.get_mut(number) else { return };
         let Some(carried) = &mut call.carried else { return };
-        carried.input = input;
-        let (digest, bytes) = (call.digest, carried.carriage.result_bytes());
+        (carried.stage, call.result) = (CarriedStage::Held, carried.carriage.output(&result));
+        let digest = call.digest;
+        let kind = MessageKind::Carried { number, signature: digest.signature };
+        for &child in &self.participant.tree().children {
+            self.context(effects).send(child, kind, result.clone());
+        }
         effects.report(Event::Held { group: self.membership.id, seq: self.epoch.seq(number) });
-        let awaits_root = effects.now >= self.epoch.carrying.loop_ends_at(LOOP_COMMITS);
-        self.participant.contribute(number, digest, bytes, awaits_root);
-    }
-
-    /// Those of all the children, in the order of the members.
-    fn take_parts(&mut self, number: u64) -> SmallVec<[Bytes; 8]> {
-        let parts = &mut self.epoch.carrying.parts;
-        let next = || Some(parts.first_entry().filter(|it| it.key().0 == number)?.remove());
-        std::iter::from_fn(next).collect()
+        self.participant.hold(number, digest);
     }
 }

@@ -51,12 +51,12 @@ impl Dormant {
             && epoch.replan.is_unused()
             && epoch.executor.is_empty()
             && epoch.carrying.is_empty();
-        participant.shed();
         if !is_plain {
             epoch.executor.shed();
             epoch.replan.shed();
             return Self::Whole(group);
         }
+        participant.shed();
         let Group { membership, participant, epoch, causes, last_step, point_to_point, .. } =
             *group;
         let point_to_point = (!point_to_point.is_unused()).then(|| Box::new(point_to_point));

@@ -82,7 +82,7 @@ impl Group {
                     close = Some(it.clone());
                     Some(Fact::Closed(number, it.evidence))
                 }
-                LogRecord::Motion(motion, _) => is_logged.then_some(Fact::Moved(number, motion)),
+                LogRecord::Motion(motion) => is_logged.then_some(Fact::Moved(number, motion)),
                 LogRecord::ReportCall { .. } | LogRecord::Report(_) => None,
             },
         };
@@ -92,11 +92,6 @@ impl Group {
         }
         self.epoch.diagnosis.read(effects.now, entry, is_logged, &self.membership);
         let Some(fact) = fact else { return };
-        if let LogEntry::LogRecord { log_record, .. } = entry {
-            let (roster, results) = log_record.results();
-            results.iter().for_each(|it| self.participant.handle_result(number, roster, it));
-            self.follow_outcome(effects);
-        }
         if matches!(fact, Fact::Closed(..))
             && self.participant.has_cast_ballot()
             && self.is_by_predecessor(entry)

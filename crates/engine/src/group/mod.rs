@@ -5,7 +5,7 @@
 //! | Part | Concern |
 //! |---|---|
 //! | [`executor`] | The open collectives, which the data path plans and runs |
-//! | [`carried`] | The smallest of them, which ride on the votes and the commit |
+//! | [`carried`] | The smallest of them, which need no plan |
 //! | [`shares`] | Giving shares of it to workers, and taking what they have done |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
@@ -67,8 +67,8 @@ pub(crate) use self::timing::store_patience;
 pub use self::timing::{alarm_after, settling_margin};
 use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
-use crate::message::{Cargo, Message, MessageKind};
-use crate::outcome::{CallDigest, CommitMessage, MemberState, Output, Participant, Record, Start};
+use crate::message::{Message, MessageKind};
+use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
 use crate::{Cause, Event, GroupSnapshot};
 
 /// Everything that is thrown away when an epoch ends.
@@ -214,12 +214,11 @@ impl Group {
                 executor.handle_data((from, kind, message.body), &mut context.for_data())
             }
             MessageKind::Splits { number } => executor.handle_splits(from, number, &message.body),
-            MessageKind::CommitMessage(it) => self.handle_commit_message(from, it, effects),
-            MessageKind::Laden(it, lag) => {
-                Cargo::of(it, lag, message.body)
-                    .into_iter()
-                    .for_each(|it| self.handle_cargo(from, it));
-                self.handle_commit_message(from, it, effects)
+            MessageKind::Carried { number, signature } => {
+                self.handle_carried((number, from), (signature, message.body), effects)
+            }
+            MessageKind::CommitMessage(it) => {
+                self.participant.handle_commit_message(from, message.epoch, it)
             }
             MessageKind::Answer { .. } => {
                 diagnosis.probe.handle_answer(from, message.kind, &message.body, context)
@@ -288,7 +287,6 @@ impl Group {
                 }
             }
         }
-        self.announce_carried(effects.now);
         self.follow_outcome(effects);
 
         let Epoch { executor, termination, .. } = &mut self.epoch;
@@ -321,9 +319,8 @@ impl Group {
         if self.is_copying_out() {
             return Time::ZERO;
         }
-        let Epoch { diagnosis, executor, carrying, .. } = &self.epoch;
+        let Epoch { diagnosis, executor, .. } = &self.epoch;
         let diagnose = diagnosis.next_wake(executor, self.slots(), &self.membership);
-        let diagnose = diagnose.min(carrying.next_wake());
         let settle = match self.calm_until() < diagnose {
             true => self.terminate_at().min(self.bypass_at()).min(diagnose),
             false => diagnose,
@@ -334,11 +331,11 @@ impl Group {
             .fold(settle.min(self.point_to_point.next_wake()), Time::min)
     }
 
-    /// Whether a committed result or a message is only partly in its caller's buffer.
     pub fn awaited_pieces(&self) -> usize {
         self.epoch.executor.awaited_pieces()
     }
 
+    /// Whether a committed result or a message is only partly in its caller's buffer.
     pub fn is_copying_out(&self) -> bool {
         !self.copy_out.is_empty() || self.point_to_point.is_copying_out()
     }
@@ -428,26 +425,6 @@ impl Group {
         }
     }
 
-    fn handle_commit_message(
-        &mut self,
-        from: Member,
-        message: CommitMessage,
-        effects: &mut Effects,
-    ) {
-        self.participant.handle_commit_message(from, self.epoch.number, message);
-        if let CommitMessage::Vote(number, ..) = message {
-            self.compare_votes(number, effects);
-        }
-    }
-
-    /// Disputes a call for which a child has cast another's vote. If that one is carried, no piece would show it.
-    fn compare_votes(&mut self, number: u64, effects: &mut Effects) {
-        let own = self.epoch.executor.get(number).map(|it| it.digest.signature);
-        if let Some(child) = own.and_then(|it| self.participant.dissenter(number, it)) {
-            self.dispute(number, child, effects);
-        }
-    }
-
     fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {
         if !self.epoch.diagnosis.has_mismatch() {
             self.freeze(
@@ -464,26 +441,7 @@ impl Group {
                     SendContext { membership: &self.membership, epoch, effects }
                         .say(to, MessageKind::CommitMessage(commit_message));
                 }
-                Output::SendPart(parent, vote) => self.send_part(parent, vote, effects),
-                Output::Carry(to, epoch, commit_message, result) => {
-                    SendContext { membership: &self.membership, epoch, effects }.send(
-                        to,
-                        MessageKind::Laden(commit_message, result.lag),
-                        result.bytes,
-                    );
-                }
-                Output::Sum(number, lag) => self.make_result(number, lag, effects),
-                Output::Result(number, result) => self.keep_result(number, &result),
-                Output::Committed(count) => {
-                    self.epoch.carrying.handle_commit(effects.now, count);
-                    while let Some((number, call)) =
-                        self.epoch.executor.pop_below(count, &mut effects.output.garbage)
-                    {
-                        self.epoch.diagnosis.probe.free_since = Some(effects.now);
-                        self.epoch.diagnosis.probe.last_called_at = call.called_at;
-                        self.copy_out.push(self.epoch.seq(number), call, effects);
-                    }
-                }
+                Output::Committed(count) => self.finish_calls(count, effects),
                 Output::Joined { start, is_first } => self.finish_joining(start, is_first, effects),
                 Output::Disagrees(number, with) => self.dispute(number, with, effects),
                 Output::Dropped(member_state) => self.fail_requests(member_state, effects),
@@ -491,6 +449,23 @@ impl Group {
                 Output::Ended(record) => self.begin_next_epoch(record, effects),
             }
         }
+    }
+
+    /// The calls below `count` have committed.
+    fn finish_calls(&mut self, count: u64, effects: &mut Effects) {
+        let mut was_carried = false;
+        while let Some((number, call)) =
+            self.epoch.executor.pop_below(count, &mut effects.output.garbage)
+        {
+            was_carried = call.carried.is_some();
+            self.epoch.diagnosis.probe.free_since = Some(effects.now);
+            self.epoch.diagnosis.probe.last_called_at = call.called_at;
+            self.copy_out.push(self.epoch.seq(number), call, effects);
+        }
+        if was_carried {
+            self.tell_bystander(count, effects);
+        }
+        self.start_carried(effects);
     }
 
     fn begin_next_epoch(&mut self, record: Record, effects: &mut Effects) {

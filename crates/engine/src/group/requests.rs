@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use graywire_datapath::Loan;
 use graywire_wire::Time;
 
 use super::Group;
-use super::executor::{CarriedCall, PendingCall};
+use super::executor::{CarriedCall, CarriedStage, PendingCall};
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Admission, MemberState};
@@ -142,9 +141,10 @@ impl Group {
         effects.report(Event::Called { group: self.membership.id, seq, step, bytes });
         let carriage = call.carriage(&self.membership, &self.resources);
         let carriage = carriage.filter(|_| !effects.plans_small_calls || call.is_rendezvous());
-        let is_carried = carriage.is_some();
-        if !is_carried && !call.needs_every_input() {
-            self.participant.announce(number);
+        match &carriage {
+            Some(carriage) => self.epoch.carrying.push(number, carriage.result_bytes()),
+            None if !call.needs_every_input() => self.participant.announce(number),
+            None => {}
         }
         let preface = effects.preface.as_ref().map(|it| format!("{it} {}", buffers.meaning()));
         let meaning = preface.as_deref().unwrap_or(buffers.meaning());
@@ -165,12 +165,10 @@ impl Group {
             unfinished_shares: 0,
             result: Vec::new(),
             whole: None,
-            carried: carriage.map(|carriage| CarriedCall { carriage, input: Bytes::new() }),
+            carried: carriage.map(|carriage| CarriedCall { carriage, stage: CarriedStage::Called }),
         });
-        self.compare_votes(number, effects);
-        if is_carried && !self.participant.has_quit() {
-            self.begin_carried(number, effects);
-        }
+        self.advance_carried(number, effects);
+        self.start_carried(effects);
     }
 
     /// Counts a collective, and says whether it takes the epoch's next number.

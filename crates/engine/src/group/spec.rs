@@ -103,7 +103,7 @@ impl Call {
         };
         let signature =
             key.tag("call", &[&encode(&(collective, self.dtype, meaning, arithmetic, self.step))]);
-        CallDigest { signature, balance, lag: 0 }
+        CallDigest { signature, balance }
     }
 
     /// The call, as an error shows it: `all-reduce of f32[1024] (exact sum) for step 3`.

@@ -86,7 +86,7 @@ impl Group {
                 self.participant.refuse();
             }
             if let Some(motion) = self.participant.make_motion() {
-                self.context(effects).append(LogRecord::Motion(motion, self.participant.results()));
+                self.context(effects).append(LogRecord::Motion(motion));
             }
         }
         self.observe(now);
@@ -199,12 +199,7 @@ impl Group {
     pub(super) fn knowledge(&self) -> LogRecord {
         let (evidence, report) =
             (self.participant.evidence(), self.epoch.diagnosis.first_report.clone());
-        LogRecord::Known {
-            evidence,
-            results: self.participant.results(),
-            start: self.start(),
-            report,
-        }
+        LogRecord::Known { evidence, start: self.start(), report }
     }
 
     /// The close that this member would make now.
@@ -215,7 +210,6 @@ impl Group {
         let cause = self.epoch.bypass.cause.clone().unwrap_or_else(first);
         Close {
             evidence: self.participant.evidence(),
-            results: self.participant.results(),
             start: self.start(),
             // An exit that has been passed on is not one of those that were in good order.
             is_orderly: self.point_to_point.goes_on() && cause == nearest,

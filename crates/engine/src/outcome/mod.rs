@@ -12,8 +12,7 @@
 //!
 //! Outcomes rest on [`Evidence`] alone, which only members make, and which none ever takes back:
 //!
-//! - A collective is OK if it is known to have committed. Every member then has its result, or gets it with that
-//!   knowledge: the smallest calls are [`Carried`], and a member's input is its vote for one.
+//! - A collective is OK if it is known to have committed. Every member then has its result.
 //! - It has failed if some member has *frozen* its vote below it, or if most of the deciders have accepted a [`Round`]
 //!   to that effect. Of two sides, it is enough that both witnesses have *refused* it, or one and the arbiter.
 //! - A member that can prove neither is *fenced*: it claims neither.
@@ -41,7 +40,6 @@ mod join;
 mod ledger;
 mod motion;
 mod participant;
-mod results;
 mod round;
 mod tree;
 mod voter;
@@ -51,7 +49,6 @@ pub use join::{Agreement, Ballot, Count, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
 pub use motion::{Instance, Motion, Ruling};
 pub use participant::{Admission, MemberState, Output, Participant};
-pub use results::Carried;
 pub use round::{Round, Seats};
 pub use tree::Tree;
 pub use voter::{CallDigest, CommitMessage};

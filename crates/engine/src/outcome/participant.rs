@@ -2,25 +2,20 @@
 //! learns the record.
 
 mod arbitration;
-mod carrying;
 mod joining;
 mod majority;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use graywire_plan::Member;
 
 use self::arbitration::{Arbitration, FAR, NEAR};
 pub use self::joining::Admission;
 use self::joining::Joining;
 use self::majority::Acceptor;
-use super::results::Results;
 use super::voter::{VoteCount, Voter};
-use super::{
-    CallDigest, Carried, CommitMessage, Evidence, Fact, Ledger, Record, Round, Start, Tree,
-};
+use super::{CallDigest, CommitMessage, Evidence, Fact, Ledger, Record, Round, Start, Tree};
 
 /// Whether a member may make calls, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,19 +33,10 @@ pub enum MemberState {
 }
 
 /// What a [`Participant`] needs done, in order.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Output {
     /// Deliver a commit message of this epoch to this member.
     Send(Member, u32, CommitMessage),
-    /// The same for a vote for a carried call, with the inputs of this member's subtree.
-    SendPart(Member, CommitMessage),
-    /// The same for a proposal or a commit, with the result of its last number.
-    Carry(Member, u32, CommitMessage, Carried),
-    /// All have voted for this carried call, with this lag, so the root must make its
-    /// [result](Participant::handle_result).
-    Sum(u64, u8),
-    /// This carried call's result has come. It has yet to commit.
-    Result(u64, Bytes),
     /// Every member has joined an epoch: the present one, or one whose commit this member had missed.
     Joined {
         /// How.
@@ -83,8 +69,6 @@ pub struct Participant {
     arbitration: Option<Box<Arbitration>>,
     /// Once it has had a part in a [majority](Tree::needs_majority).
     acceptor: Option<Box<Acceptor>>,
-    /// Once it has had a part in a carried call.
-    results: Option<Box<Results>>,
     member_state: MemberState,
     /// Whether the log has announced this process; a rank's first needs no announcement.
     announced: bool,
@@ -100,7 +84,6 @@ impl Participant {
             incarnation,
             arbitration: tree.has_two_sides.then(Box::default),
             acceptor: None,
-            results: None,
             tree,
             ledger: Ledger::new(size),
             voter: Voter::default(),
@@ -187,13 +170,15 @@ impl Participant {
 
     /// Notes that this member has the whole result of its call `number`.
     pub fn hold(&mut self, number: u64, digest: CallDigest) {
-        self.get_ready(number, digest, None, false);
+        self.voter.hold(number, digest, false);
+        self.vote();
     }
 
     /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. Two witnesses
     /// save their votes until the root says so, and either can thus prove that the call failed if the root never does.
     pub fn hold_once_made(&mut self, number: u64, digest: CallDigest) {
-        self.get_ready(number, digest, None, true);
+        self.voter.hold(number, digest, self.tree.awaiting_root().any(|it| it == self.member));
+        self.vote();
     }
 
     /// Notes that this member has made such a call.
@@ -201,16 +186,6 @@ impl Participant {
         let (epoch, made) = (self.ledger.epoch(), CommitMessage::Made(number + 1));
         let seconds = self.tree.awaiting_root().filter(|_| self.member == 0);
         self.outputs.extend(seconds.map(|to| Output::Send(to, epoch, made)));
-    }
-
-    /// A child whose vote for this number, which has yet to be passed on, is not for the call that has this `signature`.
-    pub fn dissenter(&self, number: u64, signature: u64) -> Option<Member> {
-        self.voter.dissenter(number, signature)
-    }
-
-    /// Whether this child's vote for this number could still count.
-    pub fn awaits_vote(&self, child: Member, number: u64) -> bool {
-        number >= self.voter.voted && !self.voter.frozen && self.tree.children.contains(&child)
     }
 
     /// Takes a commit message. One of a later epoch must be kept back until the log has got there.
@@ -246,10 +221,6 @@ impl Participant {
                 self.voter.handle_vote(from, number, digest);
                 self.vote();
             }
-            CommitMessage::Propose(count, _)
-            | CommitMessage::Accept(count)
-            | CommitMessage::Commit(count)
-                if count <= self.voter.voted && self.postpone(from, commit_message, count) => {}
             CommitMessage::Propose(proposed @ 2.., arbiter)
                 if from == 0 && proposed <= self.voter.voted =>
             {
@@ -304,7 +275,7 @@ impl Participant {
         }
         (self.voter, self.evidence) = (Voter::default(), Evidence::none(self.ledger.roster()));
         self.arbitration.iter_mut().for_each(|it| it.begin_epoch());
-        (self.acceptor, self.results) = (None, None);
+        self.acceptor = None;
         self.outputs.push_back(Output::Ended(record));
         self.join_next_epoch(record.committed);
     }
@@ -356,50 +327,28 @@ impl Participant {
             self.outputs.extend((self.member != 0).then_some(accepted));
         }
         self.evidence = known;
-        self.results.iter_mut().for_each(|it| it.follow(known.proposed));
         if self.voter.committed > 0 {
-            self.commit(known.committed.min(self.held()));
+            self.commit(known.committed.min(self.voter.voted));
         }
-    }
-
-    fn get_ready(
-        &mut self,
-        number: u64,
-        digest: CallDigest,
-        carried: Option<usize>,
-        awaits_root: bool,
-    ) {
-        let awaits_root = awaits_root && self.tree.awaiting_root().any(|it| it == self.member);
-        self.voter.hold(number, digest, carried, awaits_root);
-        self.vote();
     }
 
     fn vote(&mut self) {
         loop {
-            let lag_for = |bytes| self.results.as_ref().map_or(Some(0), |it| it.lag_for(bytes));
-            match self.voter.tally(self.tree.children.len(), self.tree.parent.is_none(), lag_for) {
+            match self.voter.tally(self.tree.children.len(), self.tree.parent.is_none()) {
                 VoteCount::Waiting => break,
                 VoteCount::Disagrees(number, with) => {
                     self.outputs.push_back(Output::Disagrees(number, with));
                 }
-                VoteCount::Cast(0, ..) => self.cast_ballot(),
-                VoteCount::Cast(number, digest, bytes) => {
-                    let vote = CommitMessage::Vote(number, digest, self.name_arbiter(number));
-                    if bytes == 0 {
-                        self.send_up(vote);
-                        continue;
-                    }
-                    self.results.get_or_insert_default().expect(number, bytes);
-                    self.outputs.push_back(match self.tree.parent {
-                        Some(parent) => Output::SendPart(parent, vote),
-                        None => Output::Sum(number, digest.lag),
-                    });
+                VoteCount::Cast(0, _) => self.cast_ballot(),
+                VoteCount::Cast(number, digest) => {
+                    let arbiter = self.name_arbiter(number);
+                    self.send_up(CommitMessage::Vote(number, digest, arbiter))
                 }
             }
         }
         let is_root = self.tree.parent.is_none();
-        if is_root && self.voter.committed > 0 && self.held() > self.evidence.proposed {
-            self.propose(self.held());
+        if is_root && self.voter.committed > 0 && self.voter.voted > self.evidence.proposed {
+            self.propose(self.voter.voted);
         }
     }
 
@@ -407,10 +356,9 @@ impl Participant {
         if self.tree.witnesses.is_empty() {
             return self.learn(Evidence { committed: proposed, ..self.evidence });
         }
-        let (numbers, arbiter) = (self.evidence.proposed..proposed, self.named_arbiter());
-        for to in Arc::clone(&self.tree).seconds() {
-            self.tell(to, numbers.clone(), |count| CommitMessage::Propose(count, arbiter));
-        }
+        let (epoch, arbiter) = (self.ledger.epoch(), self.named_arbiter());
+        let proposal = CommitMessage::Propose(proposed, arbiter);
+        self.outputs.extend(self.tree.seconds().map(|to| Output::Send(to, epoch, proposal)));
         self.learn(Evidence { proposed, arbiter, ..Evidence::none(self.evidence.roster) });
     }
 
@@ -418,21 +366,14 @@ impl Participant {
         if count <= self.voter.committed {
             return;
         }
-        let numbers = std::mem::replace(&mut self.voter.committed, count)..count;
+        self.voter.committed = count;
         // Two witnesses have had the proposal, but the near one of two sides may not have been free to accept it.
         let witnesses = self.tree.pair().filter(|_| self.tree.parent.is_none());
         let informed = match witnesses.as_slice().as_flattened() {
             both @ [_, _] if self.tree.has_two_sides => &both[..NEAR],
             any => any,
         };
-        for &child in Arc::clone(&self.tree).children.iter().filter(|it| !informed.contains(it)) {
-            self.tell(child, numbers.clone(), CommitMessage::Commit);
-        }
-        let tells_bystander =
-            |_: &_| self.voter.was_carried && self.tree.witnesses[0] == self.member;
-        if let Some(to) = self.tree.bystander.filter(tells_bystander) {
-            self.tell(to, numbers, CommitMessage::Commit);
-        }
+        self.send_down(CommitMessage::Commit(count), informed);
         if self.member_state == MemberState::Joined {
             self.outputs.push_back(Output::Committed(count));
         }
@@ -443,16 +384,16 @@ impl Participant {
         self.outputs.extend(self.tree.parent.map(|to| Output::Send(to, epoch, commit_message)));
     }
 
-    fn send_down(&mut self, commit_message: CommitMessage) {
-        let (epoch, children) = (self.ledger.epoch(), self.tree.children.iter());
+    fn send_down(&mut self, commit_message: CommitMessage, except: &[Member]) {
+        let epoch = self.ledger.epoch();
+        let children = self.tree.children.iter().filter(|child| !except.contains(child));
         self.outputs.extend(children.map(|&to| Output::Send(to, epoch, commit_message)));
     }
 
     fn obey(&mut self, record: Record) {
         if self.member_state == MemberState::Joined {
-            let ok = record.committed.min(self.held());
-            self.outputs.push_back(Output::Committed(ok));
-            let is_in_doubt = ok.max(1) < record.limit;
+            self.outputs.push_back(Output::Committed(record.committed.min(self.voter.voted)));
+            let is_in_doubt = record.committed.max(1) < record.limit;
             self.drop_to(if is_in_doubt { MemberState::Fenced } else { MemberState::Failed });
         }
     }

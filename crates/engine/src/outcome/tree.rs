@@ -20,9 +20,6 @@ pub struct Tree {
     pub witnesses: Box<[Member]>,
     /// Whether one loss takes both the root and the second witness, so that the first needs an arbiter.
     pub has_two_sides: bool,
-    /// Of four servers, the first member of the one that has no decider. The first witness tells it of a carried
-    /// call's commit a hop before the root can.
-    pub bystander: Option<Member>,
 }
 
 impl Tree {
@@ -45,14 +42,12 @@ impl Tree {
             .unwrap_or_default();
         let has_two_sides =
             layout.size() == 2 || layout.servers() == 2 && layout.members_of(0).len() > 1;
-        let bystander = (layout.servers() == 4).then(|| speaker(2));
         if member != speaker(server) {
             return Self {
                 parent: Some(speaker(server)),
                 children: Box::default(),
                 witnesses,
                 has_two_sides,
-                bystander,
             };
         }
         let first_child = server * fan_out + 1;
@@ -62,7 +57,6 @@ impl Tree {
             children: remote.chain(layout.members_of(server)[1..].iter().copied()).collect(),
             witnesses,
             has_two_sides,
-            bystander,
         }
     }
 

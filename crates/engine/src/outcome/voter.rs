@@ -14,8 +14,6 @@ pub struct CallDigest {
     pub signature: u64,
     /// A digest of what the subtree sends less what it expects; zero over all members.
     pub balance: u32,
-    /// The most that any member of the subtree is [behind](super::Carried::lag) with carried results.
-    pub lag: u8,
 }
 
 /// A message from one member to another.
@@ -27,8 +25,7 @@ pub enum CommitMessage {
     Start(Start),
     /// From the root to those who decide with it: it has made the calls numbered below this.
     Made(u64),
-    /// The sender's subtree holds this number's result, or has given its inputs if the call is carried. The far witness
-    /// of two sides may name an arbiter.
+    /// The sender's subtree holds this number's result. The far witness of two sides may name an arbiter.
     Vote(u64, CallDigest, Option<Instance>),
     /// From the root to a witness: every member has voted for the numbers below this, with this arbiter.
     Propose(u64, Option<Instance>),
@@ -41,8 +38,7 @@ pub enum CommitMessage {
 /// What [`Voter::tally`] found.
 pub(super) enum VoteCount {
     Waiting,
-    /// With the size of the result that is still to come.
-    Cast(u64, CallDigest, usize),
+    Cast(u64, CallDigest),
     Disagrees(u64, Member),
 }
 
@@ -57,8 +53,6 @@ pub(super) struct Voter {
     pub frozen: bool,
     /// The root is known to have made the calls below this.
     pub made: u64,
-    /// Whether its last vote was for a carried call.
-    pub was_carried: bool,
     uncast: BTreeMap<u64, Uncast>,
     disputed: bool,
 }
@@ -66,23 +60,16 @@ pub(super) struct Voter {
 /// What it has so far of one vote.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Uncast {
-    /// Its own call, the size of the result if that is carried, and whether it casts no vote until the root has made
-    /// the call.
-    own: Option<(CallDigest, Option<usize>, bool)>,
+    /// Its result, with whether that gets no vote until the root has made the call.
+    own: Option<(CallDigest, bool)>,
     children: BTreeMap<Member, CallDigest>,
 }
 
 impl Voter {
-    pub fn hold(
-        &mut self,
-        number: u64,
-        digest: CallDigest,
-        bytes: Option<usize>,
-        awaits_root: bool,
-    ) {
+    pub fn hold(&mut self, number: u64, digest: CallDigest, awaits_root: bool) {
         self.is_willing |= number == 0;
         if number >= self.voted && !self.frozen {
-            self.uncast.entry(number).or_default().own = Some((digest, bytes, awaits_root));
+            self.uncast.entry(number).or_default().own = Some((digest, awaits_root));
         }
     }
 
@@ -98,22 +85,10 @@ impl Voter {
         }
     }
 
-    /// A child that has voted for another call of this number than the one that has this `signature`.
-    pub fn dissenter(&self, number: u64, signature: u64) -> Option<Member> {
-        let mut votes = self.uncast.get(&number)?.children.iter();
-        votes.find(|(_, it)| it.signature != signature).map(|(&child, _)| child)
-    }
-
-    /// Casts the next vote if this member and all its `children` are ready for it. `lag_for` gives this member's lag from
-    /// the size of the result, unless it is too far behind to vote.
-    pub fn tally(
-        &mut self,
-        children: usize,
-        is_root: bool,
-        lag_for: impl FnOnce(usize) -> Option<u8>,
-    ) -> VoteCount {
+    /// Casts the next vote if this member and all its `children` are ready for it.
+    pub fn tally(&mut self, children: usize, is_root: bool) -> VoteCount {
         let number = self.voted;
-        let Some(&Uncast { own: Some((mut digest, bytes, awaits_root)), children: ref votes }) =
+        let Some(&Uncast { own: Some((mut digest, awaits_root)), children: ref votes }) =
             self.uncast.get(&number)
         else {
             return VoteCount::Waiting;
@@ -121,11 +96,12 @@ impl Voter {
         if self.disputed || awaits_root && number >= self.made || votes.len() < children {
             return VoteCount::Waiting;
         }
-        let Some(lag) = lag_for(bytes.unwrap_or(0)) else { return VoteCount::Waiting };
-        digest.lag = votes.values().map(|it| it.lag).fold(lag, u8::max);
-        digest.balance =
-            votes.values().map(|it| it.balance).fold(digest.balance, u32::wrapping_add);
-        if let Some(member) = self.dissenter(number, digest.signature) {
+        let mut dissenter = None;
+        for (&child, theirs) in votes {
+            digest.balance = digest.balance.wrapping_add(theirs.balance);
+            dissenter = dissenter.or((theirs.signature != digest.signature).then_some(child));
+        }
+        if let Some(member) = dissenter {
             self.disputed = true;
             return VoteCount::Disagrees(number, member);
         }
@@ -135,7 +111,6 @@ impl Voter {
         }
         self.uncast.remove(&number);
         self.voted += 1;
-        self.was_carried = bytes.is_some();
-        VoteCount::Cast(number, digest, bytes.unwrap_or(0))
+        VoteCount::Cast(number, digest)
     }
 }

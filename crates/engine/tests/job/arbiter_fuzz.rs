@@ -10,7 +10,7 @@ use graywire_engine::{Append, Error, GroupId, Request, Ticket};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::harness::{DEADLINE, Job, buffers, call, planned};
+use crate::harness::{DEADLINE, Job, buffers, call, on_both_paths};
 
 pub const HOP: Duration = Duration::from_micros(100);
 
@@ -276,20 +276,18 @@ fn contests(seeds: Range<u64>) -> usize {
 
 #[test]
 fn stores_that_run_at_once_split_no_outcome() {
-    let contests = planned(|| contests(0..2000));
-    assert!(contests > 50, "only {contests} calls were contested");
-}
-
-#[test]
-fn nor_that_of_a_carried_call() {
-    let contests = contests(0..4000);
-    assert!(contests > 50, "only {contests} calls were contested");
+    on_both_paths(|| {
+        let contests = contests(0..2000);
+        assert!(contests > 50, "only {contests} calls were contested");
+    });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    assert!(planned(|| contests(2000..50_000)) > 500 && contests(4000..50_000) > 500);
+    on_both_paths(|| {
+        assert!(contests(2000..50_000) > 500);
+    });
 }
 
 /// One side has its ruling and is gone. The other first reads that motion from a copy, where it carries nothing.

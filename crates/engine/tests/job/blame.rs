@@ -7,7 +7,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::counting::add;
-use crate::harness::{DEADLINE, Job, call, in_place, planned};
+use crate::harness::{DEADLINE, Job, call, in_place, on_both_paths};
 use crate::heard::replace;
 use crate::shrinks::{assert_sums, resync, shrink};
 
@@ -39,12 +39,6 @@ fn cut_off((servers, nics): (u32, u32), server: u32, cut: Cut, lead: i64) -> Opt
     job.run_for(Duration::from_millis(lead.unsigned_abs()));
     tickets.extend(second.iter().map(|&rank| job.all_reduce(rank, 100)));
     tickets.retain(|it| healthy.contains(&it.0));
-    job.run_for(DEADLINE / 100);
-    if !job.plans_small_calls && cut == Cut::In && job.has_ended(tickets[0]) {
-        // Its input has got out, so this call is OK and the next fails.
-        tickets.drain(..).for_each(|it| _ = job.wait(it).result.unwrap());
-        tickets.extend(healthy.iter().map(|&rank| job.all_reduce(rank, 100)));
-    }
     tickets.into_iter().find_map(|ticket| match job.wait(ticket).result.unwrap_err() {
         Error::Failed { cause, .. } if cause.culprit().is_some_and(|it| it.server == server) => {
             None
@@ -55,17 +49,20 @@ fn cut_off((servers, nics): (u32, u32), server: u32, cut: Cut, lead: i64) -> Opt
 
 #[test]
 fn a_server_that_is_cut_off_either_way_is_named_whenever_it_calls() {
-    let mut wrong = Vec::new();
-    for layout @ (servers, _) in [(3, 1), (3, 2), (4, 1), (4, 2), (6, 2), (10, 1)] {
-        for server in [0, 1, servers - 1] {
-            for cut in [Cut::In, Cut::Out, Cut::Both] {
-                let leads = [-100, 0, 20, 50, 100, 300, 1000];
-                let errors = || leads.map(|it| cut_off(layout, server, cut, it));
-                wrong.extend([planned(errors), errors()].into_iter().flatten().flatten());
+    on_both_paths(|| {
+        let mut wrong = Vec::new();
+        for layout @ (servers, _) in [(3, 1), (3, 2), (4, 1), (4, 2), (6, 2), (10, 1)] {
+            for server in [0, 1, servers - 1] {
+                for cut in [Cut::In, Cut::Out, Cut::Both] {
+                    let leads = [-100, 0, 20, 50, 100, 300, 1000];
+                    wrong.extend(
+                        leads.into_iter().filter_map(|it| cut_off(layout, server, cut, it)),
+                    );
+                }
             }
         }
-    }
-    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+        assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+    });
 }
 
 /// Why a large all-reduce fails that these ranks read too slowly, if `meanwhile` is done in mid-call.

@@ -1,6 +1,4 @@
-//! Calls so small that a member's input is its vote, and its result comes with the commit.
-
-use std::time::Duration;
+//! Calls so small that they need no plan.
 
 use graywire_engine::{Cause, Error, FencedCall, Request, Ticket};
 use graywire_plan::Collective;
@@ -28,9 +26,9 @@ fn brisk(servers: u32, nics: u32) -> Job {
 }
 
 #[test]
-fn a_call_takes_three_hops_among_a_few_servers_and_six_among_hundreds() {
+fn a_call_takes_five_hops_among_a_few_servers_and_ten_among_hundreds() {
     for (servers, nics, hops) in
-        [(2, 1, 3), (3, 1, 3), (4, 1, 3), (2, 8, 5), (9, 1, 4), (200, 1, 6)]
+        [(2, 1, 5), (3, 1, 5), (4, 1, 5), (2, 8, 9), (9, 1, 6), (200, 1, 10)]
     {
         let mut job = brisk(servers, nics);
         let (began, (tickets, sum)) = (job.now, add_all(&mut job, 2));
@@ -47,9 +45,9 @@ fn a_call_takes_three_hops_among_a_few_servers_and_six_among_hundreds() {
 fn whoever_is_lost_at_whatever_moment_the_rest_get_the_results_of_all_that_committed() {
     let mut sums = 0;
     for (servers, nics) in [(2, 1), (2, 2), (3, 1), (4, 1), (4, 2), (1, 6), (7, 1)] {
-        for (lost, hops, exits) in (0..servers * nics)
-            .flat_map(|lost| (0..6).flat_map(move |hops| [(lost, hops, false), (lost, hops, true)]))
-        {
+        for (lost, hops, exits) in (0..servers * nics).flat_map(|lost| {
+            (0..10).flat_map(move |hops| [(lost, hops, false), (lost, hops, true)])
+        }) {
             let mut job = brisk(servers, nics);
             let calls = [2, 3, 5].map(|value| add_all(&mut job, value));
             job.run_for(HOP * hops + HOP / 2);
@@ -77,50 +75,38 @@ fn whoever_is_lost_at_whatever_moment_the_rest_get_the_results_of_all_that_commi
     assert!(sums > 100);
 }
 
+/// Only a member that has not voted can prove that the call has failed, and none votes before all have called.
 #[test]
-fn a_rank_that_hears_only_the_store_gets_its_result_there_and_is_named_in_the_next_call() {
-    for (servers, deaf) in [(2, 1), (3, 2), (4, 1), (4, 2), (10, 5)] {
-        let mut job = brisk(servers, 1);
-        job.deaf.insert(deaf);
-        let (tickets, sum) = add_all(&mut job, 2);
-        let others = job.ranks().into_iter().filter(|&it| it != deaf);
-        job.run_for(DEADLINE / 20);
-        let next = Vec::from_iter(others.map(|rank| add(&mut job, rank, WORLD, 1)));
-        let ends = Vec::from_iter(tickets.into_iter().map(|it| job.wait(it)));
-        assert!(ends.iter().all(|it| it.result.is_ok() && it.output == [sum]) || servers == 2);
-        assert!(ends.iter().all(|it| it.result == ends[0].result));
-        for ticket in next {
-            let Err(Error::Failed { cause, .. }) = job.wait(ticket).result else { panic!() };
-            assert!(cause.culprit().is_some_and(|it| it.rank == deaf) || servers == 2, "{cause}");
-        }
-    }
-}
-
-/// Nobody else could prove that the call has failed.
-#[test]
-fn outside_a_tight_loop_a_witness_saves_its_vote_for_the_root() {
-    for (servers, lost) in [(2, &[0][..]), (3, &[0, 1]), (4, &[0, 3])] {
+fn nobody_is_fenced_in_a_call_that_some_member_never_made_though_most_deciders_are_lost() {
+    let losses: [(_, &[Rank]); 5] =
+        [(2, &[0]), (3, &[0, 1]), (4, &[0, 3]), (4, &[0, 1, 3]), (7, &[0, 1, 2, 3, 4, 5])];
+    for ((servers, lost), has_root_called) in
+        losses.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut job = like_etcd(|| brisk(servers, 1));
-        job.run_for(Duration::from_millis(2));
-        for _ in 0..10 {
-            add_all(&mut job, 1).0.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+        let survivors = (0..servers).filter(|it| !lost.contains(it));
+        let tickets = Vec::from_iter(survivors.map(|rank| add(&mut job, rank, WORLD, 1)));
+        if has_root_called && lost.len() > 1 {
+            add(&mut job, 0, WORLD, 1);
+            job.run_for(10 * HOP);
         }
         lost.iter().for_each(|&rank| job.power_off(rank));
-        let survivors = (0..servers).filter(|it| !lost.contains(it));
-        for ticket in Vec::from_iter(survivors.map(|rank| add(&mut job, rank, WORLD, 1))) {
+        for ticket in tickets {
             assert!(matches!(job.wait(ticket).result, Err(Error::Failed { .. })));
         }
     }
 }
 
 #[test]
-fn a_late_witness_is_told_of_a_call_that_the_root_has_made_at_once() {
-    let mut job = brisk(3, 1);
-    let early = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
-    job.run_for(Duration::from_millis(5));
-    let (began, late) = (job.now, add(&mut job, 2, WORLD, 1));
-    for ticket in early.into_iter().chain([late]) {
-        assert!(job.wait(ticket).at - began < HOP * 7 / 2);
+fn a_broadcast_from_the_first_member_waits_for_no_parts() {
+    let mut job = brisk(4, 1);
+    let (began, broadcast) = (job.now, call(Collective::Broadcast(0), 1));
+    let tickets = [0, 1, 2, 3].map(|rank| {
+        let buffers = if rank == 0 { buffers(&[7], 0) } else { buffers(&[], 1) };
+        job.submit(rank, WORLD, Request::Collective(broadcast.clone(), buffers))
+    });
+    for ended in tickets.map(|it| job.wait(it)).into_iter().skip(1) {
+        assert!(ended.output == [7] && ended.at - began < HOP * 9 / 2);
     }
 }
 
@@ -157,20 +143,10 @@ fn a_call_that_is_carried_on_one_rank_and_planned_on_the_rest_fails_at_once() {
 }
 
 #[test]
-fn broadcasts_from_two_roots_fail_though_the_first_member_is_away() {
-    let mut job = Job::new(3, 1);
-    job.set_paused(0, true);
-    let broadcast = |it| Request::Collective(call(Collective::Broadcast(it), 1), buffers(&[7], 0));
-    for ticket in [1, 2].map(|rank| job.submit(rank, WORLD, broadcast(rank))) {
-        assert!(matches!(job.wait(ticket).result, Err(Error::Failed { .. })));
-    }
-}
-
-#[test]
-fn a_caller_that_gives_up_after_its_input_has_left_is_told_that_the_call_committed() {
+fn a_caller_that_gives_up_after_its_vote_has_left_is_told_that_the_call_committed() {
     let mut job = brisk(4, 1);
     let (tickets, sum) = add_all(&mut job, 2);
-    job.run_for(HOP * 5 / 2);
+    job.run_for(HOP * 9 / 2);
     let now = job.now;
     job.engine(2).abandon(now, WORLD);
     for ticket in tickets {

@@ -7,7 +7,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::failures::{assert_all_fail, assert_recovers, start_all_but};
-use crate::harness::{DEADLINE, Job, buffers, call, planned};
+use crate::harness::{DEADLINE, Job, buffers, call, on_both_paths};
 use crate::settling::{empty_broadcast, silent};
 
 const MOMENT: Duration = Duration::from_millis(5);
@@ -39,12 +39,14 @@ fn a_reduce_or_gather_fails_if_its_root_never_makes_it() {
 
 #[test]
 fn broadcasts_from_two_roots_fail_though_the_first_member_is_away() {
-    let mut job = planned(|| Job::new(3, 1));
-    job.set_paused(0, true);
-    for ticket in [1, 2].map(|rank| start(&mut job, rank, Collective::Broadcast(rank))) {
-        let result = job.wait(ticket).result;
-        assert!(matches!(result, Err(Error::Failed { cause: Cause::Mismatch { .. }, .. })));
-    }
+    on_both_paths(|| {
+        let mut job = Job::new(3, 1);
+        job.set_paused(0, true);
+        for ticket in [1, 2].map(|rank| start(&mut job, rank, Collective::Broadcast(rank))) {
+            let result = job.wait(ticket).result;
+            assert!(matches!(result, Err(Error::Failed { cause: Cause::Mismatch { .. }, .. })));
+        }
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
-use crate::harness::{Job, buffers, call, planned};
+use crate::harness::{Job, buffers, call, on_both_paths};
 
 #[track_caller]
 fn assert_fenced(job: &mut Job, rank: Rank) {
@@ -15,7 +15,7 @@ fn assert_fenced(job: &mut Job, rank: Rank) {
 
 /// Rank 1 has given up on two calls. It had voted for the first, which is OK on rank 0, and the second has failed.
 fn one_committed_and_one_failed() -> Job {
-    let mut job = planned(|| Job::new(1, 2));
+    let mut job = Job::new(1, 2);
     let first = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
     while job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
         job.run_for(MOMENT / 1000);
@@ -38,21 +38,25 @@ fn ended(place: u64, committed: bool) -> FencedCall {
 
 #[test]
 fn recovery_says_how_each_fenced_call_ended() {
-    let mut job = one_committed_and_one_failed();
-    assert_eq!(job.engine(1).acknowledge(WORLD), Ok(vec![ended(0, true), ended(1, false)]));
-    assert_in_step(&mut job, WORLD);
+    on_both_paths(|| {
+        let mut job = one_committed_and_one_failed();
+        assert_eq!(job.engine(1).acknowledge(WORLD), Ok(vec![ended(0, true), ended(1, false)]));
+        assert_in_step(&mut job, WORLD);
+    });
 }
 
 #[test]
 fn calls_are_counted_and_fenced_until_that_is_acknowledged() {
-    let mut job = one_committed_and_one_failed();
-    assert_fenced(&mut job, 1);
-    assert!(
-        matches!(assert_fails(&mut job, 0, WORLD), Cause::Unacknowledged(who) if who.rank == 1)
-    );
-    job.join(WORLD, &[0, 1]);
-    assert_eq!(job.engine(1).acknowledge(WORLD).unwrap()[2..], [ended(2, false)]);
-    assert_in_step(&mut job, WORLD);
+    on_both_paths(|| {
+        let mut job = one_committed_and_one_failed();
+        assert_fenced(&mut job, 1);
+        assert!(
+            matches!(assert_fails(&mut job, 0, WORLD), Cause::Unacknowledged(who) if who.rank == 1)
+        );
+        job.join(WORLD, &[0, 1]);
+        assert_eq!(job.engine(1).acknowledge(WORLD).unwrap()[2..], [ended(2, false)]);
+        assert_in_step(&mut job, WORLD);
+    });
 }
 
 fn resync(job: &mut Job, request: fn() -> Request) -> [Result<(), Error>; 2] {
@@ -63,34 +67,38 @@ const NEEDS_STEP: [Result<(), Error>; 2] = [const { Err(Error::ResyncNeeded) }; 
 
 #[test]
 fn a_resync_needs_no_acknowledgement_but_a_step_if_a_fenced_call_committed() {
-    let mut job = one_committed_and_one_failed();
-    assert_eq!(resync(&mut job, || Request::Resync), NEEDS_STEP);
-    assert_eq!(resync(&mut job, || Request::ResyncAt(0)), [Ok(()), Ok(())]);
-    assert_in_step(&mut job, WORLD);
+    on_both_paths(|| {
+        let mut job = one_committed_and_one_failed();
+        assert_eq!(resync(&mut job, || Request::Resync), NEEDS_STEP);
+        assert_eq!(resync(&mut job, || Request::ResyncAt(0)), [Ok(()), Ok(())]);
+        assert_in_step(&mut job, WORLD);
 
-    let mut job = one_committed_and_one_failed();
-    job.engine(1).acknowledge(WORLD).unwrap();
-    assert_eq!(resync(&mut job, || Request::Resync), [Ok(()), Ok(())]);
-    assert_in_step(&mut job, WORLD);
+        let mut job = one_committed_and_one_failed();
+        job.engine(1).acknowledge(WORLD).unwrap();
+        assert_eq!(resync(&mut job, || Request::Resync), [Ok(()), Ok(())]);
+        assert_in_step(&mut job, WORLD);
+    });
 }
 
 #[test]
 fn one_that_is_asked_for_at_once_waits_to_know_whether_the_call_committed() {
-    for commits in [false, true] {
-        let mut job = planned(|| Job::new(1, 2));
-        let others = commits.then(|| add(&mut job, 0, WORLD, 1));
-        add(&mut job, 1, WORLD, 1);
-        while commits && job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
-            job.run_for(MOMENT / 1000);
+    on_both_paths(|| {
+        for commits in [false, true] {
+            let mut job = Job::new(1, 2);
+            let others = commits.then(|| add(&mut job, 0, WORLD, 1));
+            add(&mut job, 1, WORLD, 1);
+            while commits && job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
+                job.run_for(MOMENT / 1000);
+            }
+            let now = job.now;
+            job.engine(1).abandon(now, WORLD);
+            let fenced = job.submit(1, WORLD, Request::Resync);
+            others.into_iter().for_each(|it| assert_eq!(job.wait(it).output, [2]));
+            let resyncs = [job.submit(0, WORLD, Request::Resync), fenced];
+            let ends = resyncs.map(|it| job.wait(it).result.map(drop));
+            assert_eq!(ends, if commits { NEEDS_STEP } else { [Ok(()), Ok(())] });
         }
-        let now = job.now;
-        job.engine(1).abandon(now, WORLD);
-        let fenced = job.submit(1, WORLD, Request::Resync);
-        others.into_iter().for_each(|it| assert_eq!(job.wait(it).output, [2]));
-        let resyncs = [job.submit(0, WORLD, Request::Resync), fenced];
-        let ends = resyncs.map(|it| job.wait(it).result.map(drop));
-        assert_eq!(ends, if commits { NEEDS_STEP } else { [Ok(()), Ok(())] });
-    }
+    });
 }
 
 #[test]

@@ -26,7 +26,12 @@ thread_local! {
     static PLANS_SMALL_CALLS: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs a test whose calls commit as large ones do, with every member holding its result before it votes.
+/// Runs a test with small calls that are carried, as they are by default, and again with them [`planned`].
+pub fn on_both_paths<T>(test: impl Fn() -> T) -> [T; 2] {
+    [test(), planned(test)]
+}
+
+/// Runs a test whose calls have plans, as large ones do.
 pub fn planned<T>(test: impl FnOnce() -> T) -> T {
     PLANS_SMALL_CALLS.set(true);
     let result = test();
@@ -83,8 +88,6 @@ pub struct Job {
     pub appends: usize,
     /// The store's present process, unless it is like etcd.
     pub store_instance: Option<Instance>,
-    /// See [`planned`].
-    pub plans_small_calls: bool,
     /// Loses every write to the store.
     pub store_is_down: bool,
     /// Loses these ranks' writes.
@@ -215,7 +218,6 @@ impl Job {
             log: Vec::new(),
             appends: 0,
             store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
-            plans_small_calls: PLANS_SMALL_CALLS.get(),
             store_is_down: false,
             storeless: BTreeSet::new(),
             lost_appends: Vec::new(),
@@ -252,7 +254,7 @@ impl Job {
         let ended_from = if self.replaces_blindly { incarnation } else { 0 };
         let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
         let mut engine = Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable), self.now);
-        engine.plan_small_calls(self.plans_small_calls);
+        engine.plan_small_calls(PLANS_SMALL_CALLS.get());
         let hire = |_| {
             let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();
             Hand { worker, orders: VecDeque::new(), inbox: VecDeque::new() }

@@ -9,7 +9,7 @@ use graywire_engine::outcome::Tree;
 use graywire_wire::Rank;
 
 use crate::arbiter_fuzz::{HOP, Trial};
-use crate::harness::{DEADLINE, planned};
+use crate::harness::{DEADLINE, on_both_paths};
 
 struct Siege {
     trial: Trial,
@@ -120,11 +120,6 @@ impl Siege {
         }
         let results = self.trial.members.len() * self.trial.rng.usize(1..=calls);
         let is_held = |it: &&(Rank, Event)| matches!(it.1, Event::Held { .. });
-        // A carried call is proposed as soon as its inputs have come.
-        let results = if self.trial.job.plans_small_calls { results } else { 0 };
-        if results == 0 {
-            self.trial.run_for(HOP);
-        }
         while self.trial.job.events.iter().filter(is_held).count() < results {
             self.trial.run_for(HOP);
         }
@@ -176,20 +171,17 @@ fn contests(seeds: Range<u64>, spares_most: bool) -> usize {
 
 #[test]
 fn no_outcome_is_split() {
-    let contests = planned(|| contests(0..200, false));
-    assert!(contests > 15, "only {contests} calls were contested");
-}
-
-#[test]
-fn nor_is_that_of_a_carried_call() {
-    let contests = contests(0..300, false);
-    assert!(contests > 15, "only {contests} calls were contested");
+    on_both_paths(|| {
+        let contests = contests(0..200, false);
+        assert!(contests > 15, "only {contests} calls were contested");
+    });
 }
 
 #[test]
 fn nobody_who_reaches_most_deciders_is_fenced() {
-    planned(|| contests(0..200, true));
-    contests(0..200, true);
+    on_both_paths(|| {
+        contests(0..200, true);
+    });
 }
 
 /// Besieges three deciders again and again, and says how often an epoch went on.
@@ -211,20 +203,25 @@ fn series(seeds: Range<u64>) -> usize {
 
 #[test]
 fn nor_is_one_split_in_later_epochs() {
-    assert!(planned(|| series(0..200)) > 0 && series(0..100) > 0);
+    on_both_paths(|| {
+        assert!(series(0..200) > 0);
+    });
 }
 
 /// The third decider is lost and the store fails, after the other two have each nominated a cause.
 #[test]
 fn two_deciders_that_stand_by_different_causes_fence_nobody() {
-    for seed in [10_642, 501_584] {
-        planned(|| series(seed..seed + 1));
-    }
+    on_both_paths(|| {
+        for seed in [10_642, 501_584] {
+            series(seed..seed + 1);
+        }
+    });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    let both = || contests(200..5000, false) + contests(200..5000, true);
-    assert!(planned(both) > 500 && both() > 500);
+    on_both_paths(|| {
+        assert!(contests(200..5000, false) + contests(200..5000, true) > 500);
+    });
 }

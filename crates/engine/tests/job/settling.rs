@@ -8,7 +8,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::failures::{assert_all_fail, start_all_but};
-use crate::harness::{DEADLINE, Ended, Job, buffers, call, planned};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call, on_both_paths};
 
 pub fn silent(rank: Rank) -> String {
     format!("step 0 failed: rank {rank} (server {rank}) stopped answering")
@@ -30,20 +30,22 @@ fn a_rank_that_can_send_but_not_hear_is_named_and_not_the_one_it_accuses() {
 
 #[test]
 fn a_rank_that_is_back_just_too_late_is_named() {
-    for has_called in [false, true] {
-        let mut job = planned(|| Job::new(3, 1));
-        let tickets = start_all_but(&mut job, &[1]);
-        if has_called {
-            job.all_reduce(1, 1000);
+    on_both_paths(|| {
+        for has_called in [false, true] {
+            let mut job = Job::new(3, 1);
+            let tickets = start_all_but(&mut job, &[1]);
+            if has_called {
+                job.all_reduce(1, 1000);
+            }
+            job.set_paused(1, true);
+            job.run_for(DEADLINE - settling_margin(DEADLINE) - Duration::from_micros(150));
+            job.set_paused(1, false);
+            if !has_called {
+                job.all_reduce(1, 1000);
+            }
+            assert_all_fail(&mut job, tickets, &silent(1));
         }
-        job.set_paused(1, true);
-        job.run_for(DEADLINE - settling_margin(DEADLINE) - Duration::from_micros(150));
-        job.set_paused(1, false);
-        if !has_called {
-            job.all_reduce(1, 1000);
-        }
-        assert_all_fail(&mut job, tickets, &silent(1));
-    }
+    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use graywire_plan::Layout;
 
 use crate::{AGREED, Bug, MADE_BY_ALL, NTH_AGREED, PAIRED, Protocol};
 
-pub fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
     Protocol {
         layout,
@@ -18,7 +18,6 @@ pub fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover:
         asks: false,
         arbiter: None,
         rounds: None,
-        carried: &[],
         bug: None,
     }
 }
@@ -33,7 +32,7 @@ fn retries_and_a_restart() {
     assert_eq!(protocol(&[0, 1], 1, 2, 2, true).check(), [""; 0]);
 }
 
-pub fn unruly(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+fn unruly(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     Protocol { unruly: true, ..protocol(servers, calls, epochs, freezes, takeover) }
 }
 
@@ -118,7 +117,7 @@ fn an_epoch_of_three_that_goes_on() {
     }
 }
 
-pub fn arbitrated(servers: &[u32], calls: u64, freezes: u8, offers: u8) -> Protocol {
+fn arbitrated(servers: &[u32], calls: u64, freezes: u8, offers: u8) -> Protocol {
     Protocol { arbiter: Some(offers), ..asking(servers, calls, freezes) }
 }
 

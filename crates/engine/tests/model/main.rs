@@ -10,19 +10,16 @@
 //! Callers are of two kinds. Some resync and make all their calls on joining. The others call, rejoin and
 //! abandon at any moment, whatever they have been told, and are judged by how many calls each has made. They may
 //! also resync, and withdraw from a join as if it had timed out.
-//!
-//! A member votes for a [carried] call before it has the result.
 
 mod callers;
-mod carried;
 mod checks;
 mod majority;
 mod pruning;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use graywire_engine::outcome::{
-    Admission, CallDigest, Carried, CommitMessage, Evidence, Fact, Instance, MemberState, Output,
+    Admission, CallDigest, CommitMessage, Evidence, Fact, Instance, MemberState, Output,
     Participant, Ruling, Tree,
 };
 use graywire_engine::views::Standing;
@@ -56,8 +53,6 @@ struct Protocol {
     /// Whether all members decide by a majority, and if so the last round that is explored. They then begin with
     /// all but the root having voted, and tell all that they learn.
     rounds: Option<u8>,
-    /// The numbers of the calls that are carried.
-    carried: &'static [u64],
     bug: Option<Bug>,
 }
 
@@ -72,11 +67,6 @@ enum Bug {
     CloseCommitsWhatWasVoted,
     OneRefusalIsEnough,
     AnyInstanceMayRule,
-    EvidenceHasNoResults,
-    CloseHasNoResults,
-    MotionHasNoResults,
-    NobodyLags,
-    ResultsOutliveTheirEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,9 +84,7 @@ struct Process {
     has_frozen: bool,
     /// The epoch that it has joined, and the numbers of its calls that are still open.
     joined: Option<(u32, std::ops::Range<u64>)>,
-    /// The calls that it is ready to vote for, and the carried ones whose results it has been given.
     held: BTreeSet<(u32, u64)>,
-    results: BTreeSet<u64>,
     caller: Caller,
     /// Whether its caller is waiting for a resync, and whether one has happened after it gave up, which fences it.
     resyncs: bool,
@@ -116,10 +104,8 @@ struct State {
     log: Vec<Fact>,
     /// The evidence that has been written of each epoch. It may go round the log, so it is given no place there.
     told: BTreeSet<(u32, Evidence)>,
-    /// The results that go with each fact.
-    attached: BTreeMap<Fact, Vec<Carried>>,
-    /// Sender, receiver, epoch, commit message and result, in one fixed order so that equal states look equal.
-    network: Vec<(Member, Member, u32, CommitMessage, Option<Carried>)>,
+    /// Sender, receiver, epoch and commit message, in one fixed order so that equal states look equal.
+    network: Vec<(Member, Member, u32, CommitMessage)>,
     freezes: u8,
     offers: u8,
     /// What the log has lost and not been given back, once it has lost anything.
@@ -130,18 +116,11 @@ struct State {
     failed: BTreeSet<(u32, u64)>,
     ok_without_result: bool,
     ok_without_a_member: bool,
-    committed_without_result: bool,
-    has_wrong_result: bool,
     has_skipped_a_join: bool,
     calls: Calls,
 }
 
 impl Process {
-    /// The number of its oldest open call, or `u64::MAX`.
-    fn first_open(&self) -> u64 {
-        self.joined.as_ref().and_then(|(_, open)| open.clone().next()).unwrap_or(u64::MAX)
-    }
-
     /// Whether this evidence is of its present epoch, and could make any difference to it.
     fn lacks(&self, &(about, evidence): &(u32, Evidence)) -> bool {
         let known = self.participant.evidence();
@@ -206,7 +185,6 @@ impl Protocol {
             has_frozen: false,
             joined: None,
             held,
-            results: BTreeSet::new(),
             caller,
             resyncs: false,
             is_lost: false,
@@ -238,7 +216,7 @@ impl Protocol {
                     .map(Step::Hold),
             );
         }
-        let is_ours = |&(_, to, epoch, ..): &(Member, Member, u32, CommitMessage, _)| {
+        let is_ours = |&(_, to, epoch, _): &(Member, Member, u32, CommitMessage)| {
             to == process.member && epoch <= ledger.epoch()
         };
         steps.extend(
@@ -304,14 +282,6 @@ impl Protocol {
 
     fn take(&self, state: &mut State, index: usize, step: Step) {
         let instance = state.instance();
-        match step {
-            Step::Read => self.unload(state, index, state.log[state.processes[index].read]),
-            Step::Hear(at) => {
-                let &(about, evidence) = state.told.iter().nth(at).unwrap();
-                self.unload(state, index, Fact::Known(about, evidence));
-            }
-            _ => {}
-        }
         let process = &mut state.processes[index];
         let (member, epoch) = (process.member, process.participant.ledger().epoch());
         match step {
@@ -319,16 +289,10 @@ impl Protocol {
             Step::Hold(number) => {
                 process.held.insert((epoch, number));
                 state.holders.insert((epoch, number, member));
-                let (participant, digest) = (&mut process.participant, CallDigest::default());
-                match self.carried.contains(&number) {
-                    true => participant.contribute(number, digest, carried::RESULT_BYTES, false),
-                    false => participant.hold(number, digest),
-                }
+                process.participant.hold(number, CallDigest::default());
             }
             Step::Receive(at) => {
-                let (from, _, epoch, mut commit_message, result) = state.network.remove(at);
-                let roster = process.participant.ledger().roster();
-                result.inspect(|it| process.participant.handle_result(epoch, roster, it));
+                let (from, _, epoch, mut commit_message) = state.network.remove(at);
                 if let CommitMessage::Start(start) = &mut commit_message
                     && self.bug == Some(Bug::OneResyncsAlone)
                     && process.resyncs
@@ -395,7 +359,6 @@ impl Protocol {
                     known.committed = known.limit;
                 }
                 state.log.push(Fact::Closed(epoch, known));
-                self.attach(state, index, Fact::Closed(epoch, known));
             }
             Step::Forget(length) => {
                 state.forgotten = Some(state.log.split_off(length));
@@ -450,12 +413,6 @@ impl Protocol {
     }
 
     fn follow_outputs(&self, state: &mut State) {
-        for index in 0..state.processes.len() {
-            let Process { writing, ref participant, .. } = state.processes[index];
-            let known = Fact::Known(participant.ledger().epoch(), participant.evidence());
-            // Pruning drops those of facts that nobody has told.
-            writing.into_iter().chain([known]).for_each(|it| self.attach(state, index, it));
-        }
         // What only a process that has been taken over knows may be lost.
         let members = Vec::from_iter(state.processes.iter().map(|it| it.member));
         let survivors = state
@@ -479,24 +436,10 @@ impl Protocol {
             }
             let has_restarted = process.roster != 0;
             process.roster = process.participant.ledger().roster();
-            let mut left_at = u64::MAX;
             while let Some(output) = process.participant.poll() {
                 match output {
                     Output::Send(to, epoch, commit_message) if epoch < self.epochs => {
-                        state.network.push((process.member, to, epoch, commit_message, None));
-                    }
-                    Output::SendPart(to, vote) => {
-                        state.network.push((process.member, to, epoch, vote, None));
-                    }
-                    Output::Carry(to, epoch, message, result) => {
-                        state.network.push((process.member, to, epoch, message, Some(result)));
-                    }
-                    Output::Sum(number, lag) => self.sum(process, number, lag),
-                    Output::Result(number, bytes) => {
-                        let epoch = process.joined.as_ref().map_or(epoch, |it| it.0);
-                        let right = [epoch as u8, u8::from(has_restarted), number as u8];
-                        state.has_wrong_result |= process.joined.is_some() && bytes[..] != right;
-                        process.results.insert(number);
+                        state.network.push((process.member, to, epoch, commit_message));
                     }
                     Output::Joined { start, .. } if !self.unruly => {
                         let is_joined = process.participant.member_state() == MemberState::Joined;
@@ -522,16 +465,13 @@ impl Protocol {
                             state.calls.ok.extend(nth.map(|it| (it, has_restarted)));
                             state.ok.insert((*epoch, open.start));
                             state.ok_without_result |=
-                                !process.held.contains(&(*epoch, open.start))
-                                    || self.carried.contains(&open.start)
-                                        && !process.results.remove(&open.start);
+                                !process.held.contains(&(*epoch, open.start));
                             state.ok_without_a_member |= (0..self.layout.size())
                                 .any(|it| !state.holders.contains(&(*epoch, open.start, it)));
                             open.start += 1;
                         }
                     }
                     Output::Dropped(member_state) => {
-                        left_at = process.first_open();
                         let failed = member_state == MemberState::Failed
                             || self.bug == Some(Bug::GivingUpMeansFailed);
                         if let Some((epoch, open)) = process.joined.take().filter(|_| failed) {
@@ -545,10 +485,7 @@ impl Protocol {
                         }
                         process.held.clear();
                     }
-                    Output::Ended(record) => {
-                        state.committed_without_result |=
-                            left_at < record.committed.min(record.limit);
-                        process.results.clear();
+                    Output::Ended(_) => {
                         (process.has_evidence, process.has_frozen) = (false, false);
                         if process.resyncs {
                             let _ = process.participant.resync(Some(0), Standing::default());
@@ -559,9 +496,6 @@ impl Protocol {
                     Output::Send(..) | Output::Joined { .. } | Output::Disagrees(..) => {}
                 }
             }
-            state.committed_without_result |= (process.first_open()
-                ..process.participant.evidence().proposed)
-                .any(|it| self.carried.contains(&it) && !process.results.contains(&it));
         }
         state.network.sort();
     }
@@ -643,10 +577,6 @@ impl Model for Protocol {
             Property::<Self>::always("OK only with the result", |_, state| {
                 !state.ok_without_result
             }),
-            Property::<Self>::always(WITH_RESULT, |model, state| {
-                model.carried.is_empty() || !state.committed_without_result
-            }),
-            Property::<Self>::always(RIGHT_RESULT, |_, state| !state.has_wrong_result),
             Property::<Self>::always(MADE_BY_ALL, |_, state| !state.ok_without_a_member),
             Property::<Self>::sometimes(
                 "the witnesses settle a call between them",
@@ -686,6 +616,4 @@ const AGREED: &str = "never both OK and failed";
 const CONSISTENT: &str = "nobody knows a call to have committed that another knows never will";
 const PAIRED: &str = "each caller's n-th call runs with the others' n-th";
 const NTH_AGREED: &str = "no caller's n-th call is OK while another's has failed";
-const MADE_BY_ALL: &str = "OK only if every member has made the call, and was ready to vote for it";
-const WITH_RESULT: &str = "whoever learns that a carried call has been proposed has its result";
-const RIGHT_RESULT: &str = "no member is given another call's result";
+const MADE_BY_ALL: &str = "OK only if every member has made the call, and has its result";

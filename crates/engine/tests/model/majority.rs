@@ -5,7 +5,7 @@ use stateright::{Expectation, Model};
 use crate::checks::asking;
 use crate::{Protocol, State, Step};
 
-pub fn deciding(members: u32, calls: u64, rounds: u8) -> Protocol {
+fn deciding(members: u32, calls: u64, rounds: u8) -> Protocol {
     let freezes = calls as u8;
     Protocol { rounds: Some(rounds), ..asking(&Vec::from_iter(0..members), calls, freezes) }
 }
@@ -23,7 +23,7 @@ impl Protocol {
     }
 
     /// Takes random steps until there are none. Few walks close the epoch or give up before they must.
-    pub(crate) fn walk(&self, seed: u64) {
+    fn walk(&self, seed: u64) {
         let (mut rng, mut state) = (fastrand::Rng::with_seed(seed), self.init_states().remove(0));
         let mut properties = self.properties();
         properties.retain(|it| it.expectation == Expectation::Always);

@@ -19,7 +19,6 @@ impl Hash for Process {
             has_frozen,
             joined,
             held,
-            results,
             caller,
             resyncs,
             is_lost,
@@ -30,7 +29,7 @@ impl Hash for Process {
         } = self;
         (member, read, writing, caller, is_done).hash(hasher);
         if !is_done {
-            (participant, has_evidence, roster, has_frozen, joined, held, results).hash(hasher);
+            (participant, has_evidence, roster, has_frozen, joined, held).hash(hasher);
             (resyncs, is_lost, offered, first_vote, joins).hash(hasher);
         }
     }
@@ -39,16 +38,6 @@ impl Hash for Process {
 impl Protocol {
     /// Drops what can never matter again, so that states which differ only in that are one.
     pub(crate) fn prune(&self, state: &mut State) {
-        self.prune_all_but_results(state);
-        let State { processes, log, told, forgotten, attached, .. } = state;
-        attached.retain(|fact, _| {
-            matches!(*fact, Fact::Known(epoch, it) if told.contains(&(epoch, it)))
-                || log.iter().chain(forgotten.iter().flatten()).any(|it| it == fact)
-                || processes.iter().any(|it| it.writing == Some(*fact))
-        });
-    }
-
-    fn prune_all_but_results(&self, state: &mut State) {
         let State { processes, network, log, told, holders, .. } = state;
         let may_restart = self.takeover && processes.len() == self.layout.size() as usize;
         let epoch_of = |it: &Process| it.participant.ledger().epoch();
@@ -75,7 +64,7 @@ impl Protocol {
         if self.forgets && (may_restart || state.forgotten.is_none()) {
             return;
         }
-        network.retain(|&(_, to, epoch, message, _)| {
+        network.retain(|&(_, to, epoch, message)| {
             let is_news = |it: &Process| match message {
                 CommitMessage::Propose(count, _)
                 | CommitMessage::Accept(count)

@@ -11,8 +11,8 @@ use crate::workload::Workload;
 const LATE: FailedRank = FailedRank { rank: 5, server: 2 };
 const HEALTHY: FailedRank = FailedRank { rank: 0, server: 0 };
 
-fn late_rank() -> SeedRun {
-    let run = edited(100, "step 0 + 2513us", "step 0 + 1500us");
+fn late_rank(is_planned: bool) -> SeedRun {
+    let run = edited(100, "step 0 + 2513us", "step 0 + 1500us", is_planned);
     let names_it =
         |it: &Observation| matches!(it.event, Seen::Failed { cause: Cause::Late(LATE), .. });
     assert!(run.recording.observations.iter().any(names_it));
@@ -22,48 +22,52 @@ fn late_rank() -> SeedRun {
 
 #[test]
 fn one_ranks_long_gap_excuses_no_other_name_or_cause() {
-    let mut run = late_rank();
-    for wrong in [
-        Cause::Silent(HEALTHY),
-        Cause::Partitioned(HEALTHY, LATE),
-        Cause::Late(HEALTHY),
-        Cause::Silent(LATE),
-        Cause::Deadline,
-    ] {
-        for seen in &mut run.recording.observations {
-            if let Seen::Failed { cause, .. } = &mut seen.event {
-                *cause = wrong.clone();
+    for is_planned in [false, true] {
+        let mut run = late_rank(is_planned);
+        for wrong in [
+            Cause::Silent(HEALTHY),
+            Cause::Partitioned(HEALTHY, LATE),
+            Cause::Late(HEALTHY),
+            Cause::Silent(LATE),
+            Cause::Deadline,
+        ] {
+            for seen in &mut run.recording.observations {
+                if let Seen::Failed { cause, .. } = &mut seen.event {
+                    *cause = wrong.clone();
+                }
             }
+            assert!(run.misnaming().is_some(), "{wrong}");
         }
-        assert!(run.misnaming().is_some(), "{wrong}");
     }
 }
 
 #[test]
 fn a_rank_with_a_call_in_flight_is_in_no_gap() {
-    let mut run = late_rank();
-    let observations = &mut run.recording.observations;
-    let is_first_of_step = |it: &&Observation| {
-        it.rank == LATE.rank
-            && matches!(it.event, Seen::Called { group: GroupId::WORLD, seq: 1, .. })
-    };
-    let first = observations.iter().find(is_first_of_step).unwrap().clone();
-    let event = Seen::Called { group: GroupId::WORLD, seq: 2, step: 0, bytes: 8 };
-    observations.push(Observation { event, ..first });
-    assert!(run.misnaming().is_some());
+    for is_planned in [false, true] {
+        let mut run = late_rank(is_planned);
+        let observations = &mut run.recording.observations;
+        let is_first_of_step = |it: &&Observation| {
+            it.rank == LATE.rank
+                && matches!(it.event, Seen::Called { group: GroupId::WORLD, seq: 1, .. })
+        };
+        let first = observations.iter().find(is_first_of_step).unwrap().clone();
+        let event = Seen::Called { group: GroupId::WORLD, seq: 2, step: 0, bytes: 8 };
+        observations.push(Observation { event, ..first });
+        assert!(run.misnaming().is_some());
+    }
 }
 
 /// A leisurely seed's run, with one passage of its file replaced.
-fn edited(seed: u64, old: &str, new: &str) -> SeedRun {
+fn edited(seed: u64, old: &str, new: &str, is_planned: bool) -> SeedRun {
     let file = scenario(Family::Leisurely, seed);
     assert!(file.contains(old));
-    SeedRun::run_as(Family::Leisurely, seed, &file.replace(old, new), true).unwrap()
+    SeedRun::run_as(Family::Leisurely, seed, &file.replace(old, new), is_planned).unwrap()
 }
 
 /// A paused server's ranks are fenced in the catch-up of epoch 0, which commits, and the first recorded call fails for it.
-fn fenced_early() -> (SeedRun, usize) {
+fn fenced_early(is_planned: bool) -> (SeedRun, usize) {
     let pause = |at, target| format!("at = \"{at}us\"\nfor = \"311110us\"\ntarget = \"{target}\"");
-    let run = edited(2119, &pause(1290, "rank0"), &pause(2500, "s1"));
+    let run = edited(2119, &pause(1290, "rank0"), &pause(2500, "s1"), is_planned);
     let fence = Seen::Fenced { group: GroupId::WORLD, epoch: 0 };
     let place = run.recording.observations.iter().position(|it| it.event == fence).unwrap();
     (run, place)
@@ -75,43 +79,47 @@ fn assert_unexplained(verdict: Result<(), String>) {
 
 #[test]
 fn an_early_fence_explains_no_failure_of_a_later_epoch() {
-    let judge = |recoveries| {
-        let (mut run, _) = fenced_early();
-        for entry in &mut run.recording.entries {
-            let (Act::Called { problem: Problem { id, .. }, .. }
-            | Act::Returned { id, .. }
-            | Act::Inspected { id, .. }
-            | Act::Compared { id, .. }
-            | Act::Starved { id, .. }) = &mut entry.act;
-            id.attempt += recoveries;
-        }
-        // Only the failed attempt is kept, since results depend on the attempt's number.
-        let is_join = |it: &&Observation| {
-            matches!(it.event, Seen::Joined { group: GroupId::WORLD, epoch: 1.. })
+    for is_planned in [false, true] {
+        let judge = |recoveries| {
+            let (mut run, _) = fenced_early(is_planned);
+            for entry in &mut run.recording.entries {
+                let (Act::Called { problem: Problem { id, .. }, .. }
+                | Act::Returned { id, .. }
+                | Act::Inspected { id, .. }
+                | Act::Compared { id, .. }
+                | Act::Starved { id, .. }) = &mut entry.act;
+                id.attempt += recoveries;
+            }
+            // Only the failed attempt is kept, since results depend on the attempt's number.
+            let is_join = |it: &&Observation| {
+                matches!(it.event, Seen::Joined { group: GroupId::WORLD, epoch: 1.. })
+            };
+            let rejoined =
+                run.recording.observations.iter().filter(is_join).map(|it| it.at).min().unwrap();
+            run.recording.entries.retain(|entry| entry.at < rejoined);
+            run.judge(&mut Tally::default())
         };
-        let rejoined =
-            run.recording.observations.iter().filter(is_join).map(|it| it.at).min().unwrap();
-        run.recording.entries.retain(|entry| entry.at < rejoined);
-        run.judge(&mut Tally::default())
-    };
-    assert_eq!(judge(0), Ok(()));
-    assert_unexplained(judge(1));
+        assert_eq!(judge(0), Ok(()));
+        assert_unexplained(judge(1));
+    }
 }
 
 #[test]
 fn an_early_fence_explains_no_failure_of_another_communicator() {
-    let judge = |fenced| {
-        let (mut run, place) = fenced_early();
-        let copy = Workload { name: Some("copy".into()), ..Workload::of(&run.scenario) };
-        run.beside.push((copy, run.recording.entries.clone()));
-        run.groups.insert(run.beside.len(), GroupId(3));
-        let event = Seen::Fenced { group: GroupId(fenced), epoch: 0 };
-        let fence = Observation { event, ..run.recording.observations[place] };
-        run.recording.observations.push(fence);
-        run.judge(&mut Tally::default())
-    };
-    assert_eq!(judge(3), Ok(()));
-    assert_unexplained(judge(5));
+    for is_planned in [false, true] {
+        let judge = |fenced| {
+            let (mut run, place) = fenced_early(is_planned);
+            let copy = Workload { name: Some("copy".into()), ..Workload::of(&run.scenario) };
+            run.beside.push((copy, run.recording.entries.clone()));
+            run.groups.insert(run.beside.len(), GroupId(3));
+            let event = Seen::Fenced { group: GroupId(fenced), epoch: 0 };
+            let fence = Observation { event, ..run.recording.observations[place] };
+            run.recording.observations.push(fence);
+            run.judge(&mut Tally::default())
+        };
+        assert_eq!(judge(3), Ok(()));
+        assert_unexplained(judge(5));
+    }
 }
 
 /// Rank 0's link makes all but the witnesses late, and nobody is named.

@@ -54,8 +54,17 @@ pub(super) struct PendingCall {
 /// What an open call has, if it is carried.
 pub(super) struct CarriedCall {
     pub carriage: Carriage,
-    /// A copy of this member's, once that has been made.
-    pub input: Bytes,
+    pub stage: CarriedStage,
+}
+
+pub(super) enum CarriedStage {
+    /// It waits for its turn, or for the copy of its input.
+    Called,
+    /// With that copy, it waits for the children's parts.
+    Gathering(Bytes),
+    /// It waits for the parent's result.
+    Awaiting,
+    Held,
 }
 
 impl PendingCall {
@@ -123,6 +132,11 @@ impl Executor {
         self.dealer.discard(garbage);
     }
 
+    /// The calls below this have ended.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
     /// The number that the next call will have.
     pub fn next_number(&self) -> u64 {
         self.first + self.pending.len() as u64
@@ -142,6 +156,10 @@ impl Executor {
 
     pub fn carried(&self, number: u64) -> Option<&CarriedCall> {
         self.get(number)?.carried.as_ref()
+    }
+
+    pub fn carried_mut(&mut self, number: u64) -> Option<&mut CarriedCall> {
+        self.get_mut(number)?.carried.as_mut()
     }
 
     /// How many pieces of the oldest call's result are still to come from other members.

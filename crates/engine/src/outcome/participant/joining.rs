@@ -301,6 +301,6 @@ impl Participant {
     }
 
     fn send_start(&mut self, start: Start) {
-        self.send_down(CommitMessage::Start(start));
+        self.send_down(CommitMessage::Start(start), &[]);
     }
 }

@@ -46,10 +46,8 @@ impl Participant {
         own
     }
 
-    /// Frees its answers, if they are all about calls that have committed, and all that it can of its results.
+    /// Frees its answers, if they are all about calls that have committed.
     pub fn shed(&mut self) {
-        self.results.take_if(|it| it.is_empty());
-        self.results.iter_mut().for_each(|it| it.copy());
         let Evidence { proposed, committed, round, .. } = self.evidence;
         self.acceptor.take_if(|_| proposed <= committed && round.number == 0);
     }
