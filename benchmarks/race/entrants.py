@@ -1,7 +1,6 @@
 """Starts each library's job on the hosts, and reads what it measured."""
 
 import contextlib
-import itertools
 import json
 import os
 import secrets
@@ -18,7 +17,6 @@ from case import OPERATIONS, REDUCERS, STEPS, Case
 from hosts import Hosts
 
 _HERE = Path(__file__).parent
-_ports = itertools.count(20_000, 10)
 #: Open MPI's ways to make an all-reduce, by their numbers. `at once` opens all of a step's buckets.
 MPI_ALGORITHMS = {"default": 0, "ring": 5, "rabenseifner": 6, "at once": 0}
 
@@ -146,28 +144,10 @@ class Job:
             self.hosts.switch.mend()
 
     def ranks(self, command: list[str]) -> list[Result]:
-        interfaces = ",".join(self.hosts.interfaces)
-        shared = {
-            "MASTER_ADDR": self.hosts.master,
-            "MASTER_PORT": str(next(_ports)),
-            "WORLD_SIZE": str(self.size),
-            # A machine keeps its verdicts there, and no job should inherit another's.
-            "TMPDIR": tempfile.mkdtemp(dir=self.hosts.folder),
-            "GRAYWIRE_KEY": secrets.token_hex(16),
-            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
-            "GRAYWIRE_SUM": self.sum,
-            "GRAYWIRE_INTERFACES": interfaces,
-            "GLOO_SOCKET_IFNAME": interfaces,
-            "OMP_NUM_THREADS": "1",
-            "TORCH_CPP_LOG_LEVEL": "ERROR",
-            "PYTHONWARNINGS": "ignore",
-        }
-        ranks: list[tuple[list[str], dict[str, str]]] = []
-        for host, count in enumerate(self.shape):
-            for local in range(count):
-                own = {"RANK": len(ranks), "LOCAL_RANK": local, "LOCAL_WORLD_SIZE": count}
-                variables = shared | {name: str(it) for name, it in own.items()}
-                ranks.append((self.hosts.on(host) + command, variables))
+        ranks = [
+            (prefix + command, variables | {"GRAYWIRE_SUM": self.sum})
+            for prefix, variables in self.hosts.launch(self.shape)
+        ]
         return self._run(ranks)
 
     def _run(self, commands: list[tuple[list[str], dict[str, str]]]) -> list[Result]:

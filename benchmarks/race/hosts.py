@@ -1,9 +1,14 @@
 """The racetrack: hosts that are network namespaces, each with cores of its own."""
 
+import argparse
+import itertools
 import os
+import secrets
+import signal
 import sys
 import tempfile
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "checks"))
@@ -12,6 +17,34 @@ from namespaces import Network
 
 #: The host and NIC that `Hosts.harm` strikes.
 _VICTIM = 1, 1
+_ports = itertools.count(20_000, 10)
+
+
+def track_options(description: str) -> argparse.ArgumentParser:
+    """Those of the links, and of the builds that race on them."""
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--nics", type=int, default=2)
+    add("--mtu", type=int, default=9000)
+    add("--mbits", type=int, nargs="+", default=[], help="each rail's rate; by default no limit")
+    add("--baseline", metavar="VENV", type=Path, action="append", default=[], help="another build")
+    return parser
+
+
+def run_as_root(
+    parser: argparse.ArgumentParser, main: Callable[[argparse.Namespace], None]
+) -> None:
+    """Any `ValueError` is taken for a mistake in the arguments."""
+    args = parser.parse_args()
+    if os.geteuid():
+        parser.error("network namespaces need root")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    try:
+        main(args)
+    except ValueError as error:
+        parser.error(str(error))
 
 
 class Hosts(Network):
@@ -57,3 +90,27 @@ class Hosts(Network):
         cores = ",".join(map(str, self.cores[host]))
         inside = ["unshare", "--mount", "--uts", "sh", "-c", prepare, "sh", "taskset", "-c", cores]
         return self.hosts[host].command(*inside)
+
+    def launch(self, shape: list[int]) -> list[tuple[list[str], dict[str, str]]]:
+        """For each rank of a new job, what to put before its command, and its variables."""
+        interfaces = ",".join(self.interfaces)
+        shared = {
+            "MASTER_ADDR": self.master,
+            "MASTER_PORT": str(next(_ports)),
+            "WORLD_SIZE": str(sum(shape)),
+            # A machine keeps its verdicts there, and no job should inherit another's.
+            "TMPDIR": tempfile.mkdtemp(dir=self.folder),
+            "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
+            "GRAYWIRE_INTERFACES": interfaces,
+            "GLOO_SOCKET_IFNAME": interfaces,
+            "OMP_NUM_THREADS": "1",
+            "TORCH_CPP_LOG_LEVEL": "ERROR",
+            "PYTHONWARNINGS": "ignore",
+        }
+        ranks: list[tuple[list[str], dict[str, str]]] = []
+        for host, count in enumerate(shape):
+            for local in range(count):
+                own = {"RANK": len(ranks), "LOCAL_RANK": local, "LOCAL_WORLD_SIZE": count}
+                ranks.append((self.on(host), shared | {key: str(it) for key, it in own.items()}))
+        return ranks

@@ -19,33 +19,25 @@ no reducer, so there it only sums the gradients in place, with neither a divisio
 
 import argparse
 import math
-import os
-import signal
 import sys
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 
 import inputs
 from case import REDUCERS, Case, parse_shape
 from entrants import MPI_ALGORITHMS, Job, Result, Stalled
-from hosts import Hosts
+from hosts import Hosts, run_as_root, track_options
 from report import Runs, report
 
 Entrant = Callable[[list[Case]], dict[Case, Result]]
 
 
 def options() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = track_options(__doc__)
     add = parser.add_argument
     add("cases", nargs="*", default=["f32:4K", "bf16:25M", "bf16:256M"], help="[call:]type:size")
     add("--shape", default="4x1", help="hosts x ranks a host, or each host's ranks as in 8+4")
     add("--cores", type=int, default=3, help="for each host")
-    add("--nics", type=int, default=2)
-    add("--mtu", type=int, default=9000)
-    add("--mbits", type=int, nargs="+", default=[], help="each rail's rate; by default no limit")
     fault = parser.add_mutually_exclusive_group().add_argument
     fault("--loss", type=float, help="the percent that one NIC loses; compare with --loss 0")
     fault("--strike", type=float, help="the same from the middle call on, for Graywire in Python")
@@ -55,7 +47,6 @@ def options() -> argparse.ArgumentParser:
     add("--data", default="binades", choices=inputs.KINDS)
     tensors = ["ordinary", "fresh", "unaligned", "backend"]
     add("--tensors", default="ordinary", choices=tensors, help="`backend` allocates as DDP does")
-    add("--baseline", metavar="VENV", type=Path, action="append", default=[], help="another build")
     add("--only", nargs="+", default=[""], help="entrants whose names have one of these")
     return parser
 
@@ -106,17 +97,5 @@ def race(args: argparse.Namespace) -> Runs:
     return runs
 
 
-def main() -> None:
-    parser = options()
-    args = parser.parse_args()
-    if os.geteuid():
-        parser.error("network namespaces need root")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    try:
-        report(args, race(args))
-    except ValueError as error:
-        parser.error(str(error))
-
-
 if __name__ == "__main__":
-    main()
+    run_as_root(options(), lambda args: report(args, race(args)))

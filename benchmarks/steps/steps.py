@@ -18,16 +18,13 @@ import contextlib
 import dataclasses
 import json
 import math
-import os
 import re
-import signal
 import statistics
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 from catalog import BACKGROUND, CALLS, TRAININGS
-from turns import Entrant, Hosts, Job, Turn
+from turns import Entrant, Hosts, Job, Turn, run_as_root, track_options
 
 #: Each entrant's turns at one work.
 Table = dict[str, list[Turn]]
@@ -36,18 +33,12 @@ HEADING = "median ms  p99 ms  over Gloo's        at p99  others  wakes/s  packet
 
 
 def options() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = track_options(__doc__)
     add, usual = parser.add_argument, [*BACKGROUND, *TRAININGS]
     add("--shapes", nargs="+", default=["4x1", "2x2", "2x8"])
     add("--work", nargs="+", default=usual, choices=[*usual, *CALLS])
     add("--launches", type=int, default=2)
     add("--turns", type=int, default=3, help="of each entrant at each work, in a launch")
-    add("--nics", type=int, default=2)
-    add("--mtu", type=int, default=9000)
-    add("--mbits", type=int, nargs="+", default=[], help="each rail's rate; by default no limit")
-    add("--baseline", metavar="VENV", type=Path, action="append", default=[], help="another build")
     add("--also", nargs="+", default=[], metavar="NAME:VARIABLE=VALUE,...", help="more entrants")
     add("--threads", action="store_true", help="show each thread's share of a core")
     add("--json", type=Path, help="where to keep every figure")
@@ -126,24 +117,16 @@ def report(work: str, table: Table, shows_threads: bool) -> None:
             raise SystemExit(f"{name} has other losses than Gloo in {work}")
 
 
-def main() -> None:
-    parser = options()
-    args = parser.parse_args()
-    if os.geteuid():
-        parser.error("network namespaces need root")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+def main(args: argparse.Namespace) -> None:
     results: dict[str, dict[str, Table]] = {shape: {} for shape in args.shapes}
-    try:
-        for shape, tables in results.items():
-            print(f"\n{shape:24} {HEADING}", flush=True)
-            for work, table in race(args, shape):
-                tables[work] = table
-                if args.json:
-                    args.json.write_text(json.dumps(results, default=dataclasses.asdict))
-                report(work, table, args.threads)
-    except ValueError as error:
-        parser.error(str(error))
+    for shape, tables in results.items():
+        print(f"\n{shape:24} {HEADING}", flush=True)
+        for work, table in race(args, shape):
+            tables[work] = table
+            if args.json:
+                args.json.write_text(json.dumps(results, default=dataclasses.asdict))
+            report(work, table, args.threads)
 
 
 if __name__ == "__main__":
-    main()
+    run_as_root(options(), main)

@@ -1,24 +1,22 @@
 """Jobs that stay alive and take turns, since a machine's speed drifts by more than they differ."""
 
 import contextlib
-import itertools
 import json
 import os
-import secrets
 import signal
 import statistics
 import subprocess
 import sys
-import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "race"))
 
 from hosts import Hosts as Hosts
+from hosts import run_as_root as run_as_root
+from hosts import track_options as track_options
 
 _RANK = Path(__file__).with_name("step_rank.py")
-_ports = itertools.count(20_000, 10)
 
 
 @dataclass(frozen=True)
@@ -44,30 +42,11 @@ class Job(contextlib.ExitStack):
 
     def __init__(self, hosts: Hosts, ranks_a_host: int, entrant: Entrant) -> None:
         super().__init__()
-        size, interfaces = len(hosts.hosts) * ranks_a_host, ",".join(hosts.interfaces)
-        shared = {
-            "MASTER_ADDR": hosts.master,
-            "MASTER_PORT": next(_ports),
-            "WORLD_SIZE": size,
-            "LOCAL_WORLD_SIZE": ranks_a_host,
-            # A machine keeps its verdicts there, and no job should inherit another's.
-            "TMPDIR": tempfile.mkdtemp(dir=hosts.folder),
-            "GRAYWIRE_KEY": secrets.token_hex(16),
-            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
-            "GRAYWIRE_INTERFACES": interfaces,
-            "GLOO_SOCKET_IFNAME": interfaces,
-            "OMP_NUM_THREADS": 1,
-            "TORCH_CPP_LOG_LEVEL": "ERROR",
-            "PYTHONWARNINGS": "ignore",
-            **entrant.variables,
-        }
         self._ranks: list[subprocess.Popen[str]] = []
-        for rank in range(size):
-            host, local = divmod(rank, ranks_a_host)
-            own = {**shared, "RANK": rank, "LOCAL_RANK": local}
+        for prefix, variables in hosts.launch([ranks_a_host] * len(hosts.hosts)):
             process = subprocess.Popen(
-                [*hosts.on(host), entrant.python, str(_RANK), entrant.backend],
-                env=os.environ | {key: str(it) for key, it in own.items()},
+                [*prefix, entrant.python, str(_RANK), entrant.backend],
+                env=os.environ | variables | entrant.variables,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
