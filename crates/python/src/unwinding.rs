@@ -112,6 +112,7 @@ fn role_of(frame: &Bound<'_, PyAny>) -> PyResult<Role> {
         | "torch.distributed.c10d_logger"
         | "torch.distributed._functional_collectives" => Role::Entry,
         "graywire.torch._stream"
+        | "graywire.torch._collectives"
         | "graywire.torch._group"
         | "graywire.torch._process_group"
         | "graywire.torch._completer"
