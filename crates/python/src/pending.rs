@@ -5,7 +5,9 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ffi::{CStr, c_int, c_void};
+use std::ptr::null_mut;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -17,13 +19,34 @@ thread_local! {
     static KEPT: RefCell<VecDeque<PyErr>> = const { RefCell::new(VecDeque::new()) };
 }
 
+/// How many are in the interpreter's queue.
+static JOBS: AtomicUsize = AtomicUsize::new(0);
+
+/// Has the interpreter leave whatever is queued from now on for the next point, and says whether it will. It is for a
+/// function that the interpreter has taken from its queue, and that does not raise.
+///
+/// Python takes 32 entries at each point, and until 3.13 each costs it two semaphores and two readings of the clock.
+/// Those versions take a null function for the end of the queue. An entry that raises before that one has been taken
+/// would hide the rest from the next point too, so there must be no job of ours. For another library's, see [`wake`].
+pub fn end_point() -> bool {
+    static IS_OLD: LazyLock<bool> =
+        LazyLock::new(|| Python::try_attach(|py| py.version_info() < (3, 13)).unwrap_or(false));
+    // SAFETY: Those versions call no null function.
+    *IS_OLD && JOBS.load(Relaxed) == 0 && unsafe { ffi::Py_AddPendingCall(None, null_mut()) } == 0
+}
+
+/// Makes sure that the interpreter looks at its queue.
+pub fn wake() {
+    let _ = soon(|_| Ok(()));
+}
+
 /// The job's error is raised at that point, as a handler's is. It is given back if the interpreter's queue is full.
 pub fn soon(job: impl FnOnce(Python<'_>) -> PyResult<()> + Send + 'static) -> Result<(), Job> {
     let job: *mut Job = Box::into_raw(Box::new(Box::new(job)));
     // SAFETY: The interpreter gives the pointer to `run` once if it takes it, and otherwise it is still ours.
     unsafe {
         match ffi::Py_AddPendingCall(Some(run), job.cast()) {
-            0 => Ok(()),
+            0 => Ok(_ = JOBS.fetch_add(1, Relaxed)),
             _ => Err(*Box::from_raw(job)),
         }
     }
@@ -53,6 +76,7 @@ pub fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
 extern "C" fn run(job: *mut c_void) -> c_int {
     // SAFETY: `soon` made the pointer from a box, and nothing else has it.
     let job = unsafe { Box::from_raw(job.cast::<Job>()) };
+    JOBS.fetch_sub(1, Relaxed);
     run_now(job)
 }
 

@@ -16,10 +16,12 @@ use pyo3::types::PyBytes;
 use pyo3::{ffi, intern};
 
 use crate::hooks;
-use crate::pending::{run_now, running};
+use crate::pending::{end_point, run_now, running, wake};
 
-/// The interpreter takes 32 at each point. They must end, as under a profiler Python 3.11 stays there until they do.
-const MOST_POLLS: u32 = 32 * 128;
+/// The interpreter takes so many polls at each point, unless it is [stopped](end_point).
+const POLLS_A_POINT: u32 = 32;
+/// They must end, as under a profiler Python 3.11 stays at one point until they do.
+const MOST_POLLS: u32 = 128 * POLLS_A_POINT;
 
 /// A watcher that raises this often is taken to do so of itself.
 const MOST_TRIES: u32 = 100;
@@ -44,8 +46,9 @@ pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
         watches.push((frame.clone().unbind(), watcher));
         old
     });
-    if POLLS_LEFT.replace(MOST_POLLS) == 0 {
-        poll_soon();
+    match POLLS_LEFT.replace(MOST_POLLS) {
+        0 => poll_soon(),
+        _ => wake(),
     }
     drop(old);
     hooks::cover(&frame)
@@ -99,24 +102,31 @@ fn poll_soon() {
     }
 }
 
-/// Nothing has ended while the frame that was running at the last poll still is. That is so for 31
-/// polls in 32, which must therefore cost next to nothing.
+/// Counts a poll that has ended, and queues the next.
+fn poll_again(has_raised: bool) {
+    let skips = POLLS_LEFT.get() > POLLS_A_POINT && !has_raised && end_point();
+    POLLS_LEFT.set(POLLS_LEFT.get().saturating_sub(if skips { POLLS_A_POINT } else { 1 }));
+    poll_soon();
+}
+
+/// Nothing has ended while the frame that was running at the last poll still is. That is so for most
+/// polls, which must therefore cost next to nothing.
 extern "C" fn poll(_: *mut c_void) -> c_int {
     // SAFETY: The interpreter's lock is held, and the pointer is only compared.
     let frame = unsafe { ffi::PyEval_GetFrame() }.cast();
     let is_as_it_was = LAST.with_borrow(|it| it.as_ref().is_some_and(|it| it.as_ptr() == frame));
     if is_as_it_was && POLLS_LEFT.get() > 1 {
-        POLLS_LEFT.set(POLLS_LEFT.get() - 1);
-        poll_soon();
+        poll_again(false);
         if POLLS_LEFT.get() > 0 {
             return 0;
         }
     }
     run_now(|py| {
         let done = settle(py);
-        let is_over = WATCHES.with_borrow(Vec::is_empty);
-        POLLS_LEFT.set(if is_over { 0 } else { POLLS_LEFT.get().saturating_sub(1) });
-        poll_soon();
+        if WATCHES.with_borrow(Vec::is_empty) {
+            POLLS_LEFT.set(0);
+        }
+        poll_again(done.is_err());
         drop(LAST.replace(running(py).filter(|_| POLLS_LEFT.get() > 0).map(Bound::unbind)));
         done
     })
