@@ -136,6 +136,8 @@ A small server's ranks now also take turns at the channels that are left over: t
 
 ### AVX2 lets the processor notice rounding
 
+[Directed rounding](memory-traffic.md#avx2-bounds-its-sums-by-directed-rounding) has since replaced this.
+
 Plain terms are added with no check, and the sticky *inexact* flag says whether any sum was rounded. That replaces the comparison of sizes, which proved nothing for `f16` or over 16 binades. A partial's plain layer is also read where it lies.
 A look at the flag takes 14 ns on Turin, so a first form that looked twice for each 64 elements spent two fifths of its kernel's time there. It now looks three times a block. Valgrind keeps no flags, so the kernel first tries one addition that must round.
 

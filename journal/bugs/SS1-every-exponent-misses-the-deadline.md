@@ -7,7 +7,7 @@ the step failed, 4 times of 4, mostly with "the network is too slow or lossy".
 
 **Cause.** Such sums need five layers, and every element with a word in the third was rounded by the wide integer, at 0.1 GB/s.
 
-**Fix.** [Hard elements are summed singly](../hard-elements.md), crumbs that cannot matter are left out, and a block that is wider than its terms travels as its terms.
+**Fix.** [Hard elements are summed singly](../hard-elements.md), crumbs that cannot matter are left out, and a block that is wider than its terms travels as its terms. Wide blocks of `f32` are [rounded from an estimate](../memory-traffic.md#wide-blocks-are-estimated).
 
 **Test.** `values_of_every_exponent_take_no_more_than_their_terms`, and the row `every-exponent` of `benchmarks/race/all`.
 
