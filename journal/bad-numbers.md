@@ -34,7 +34,7 @@ One element was made a NaN at a random place in a Llama of four layers, whose gr
 
 ## Who was first
 
-A rank keeps its last four *spells* of each kind: runs of bad calls, which end after 16 sound ones. The console joins spells that overlap, and takes the earliest call. Within a communicator that is by the count of calls, since a rank may make a call before another has made the last.
+A rank keeps its last four *spells* of each kind: runs of bad calls, which end after 16 sound ones of the same length, or once those would have been due. At first only the former counted, and an overflow in DDP's first step lasted for good, since DDP then makes other buckets. The console joins spells that overlap, and takes the earliest call. Within a communicator that is by the count of calls, since a rank may make a call before another has made the last.
 Nobody is named if over half of the job began in that call, or may have. A scaler's overflow looks like any other infinity, and differs only in that it passes.
 
 A rise is noted from 32 times a falling maximum, and named from 1,024 times. With one threshold, a spike on all ranks would name those that had just passed it.

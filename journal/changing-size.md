@@ -18,6 +18,8 @@ So `2:8` never runs on fewer than four hosts, and says so as it starts.
 
 In virtual time, 3 hosts became 2 within 5 s of a cut, a pause, a kill or a loss of power, and then 4. In 200 seeds of ten faults each, on 4 to 6 launchers that were often cut in halves, the ranks that could run were always of one job. With a second launcher allowed to break ties, the test of two halves failed.
 
+The outside check then found that a host which came back from a cut held the run up for 30 s. It had missed the plan that killed its ranks, and asked them to end, though they were stopped. Stopped ranks are now killed at once.
+
 Left: hosts that return one by one each cost a restart, and growth does not wait for the next save.
 
 ## `dist._reconfigure`

@@ -33,6 +33,18 @@ def test_three_hosts_become_two_and_then_four(fault, seed):
     assert sorted(network.places()) == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize(("fault", "seed"), [("cut", 6), ("cut", 11), ("pause", 0)])
+def test_a_host_that_comes_back_does_not_wait_for_its_stopped_ranks(fault, seed):
+    network = elastic(2, 3, 3, seed=seed)
+    strike(network, fault, host := next(it for it in range(3) if it != network.leader))
+    run_alone(network, 5)
+    # They cannot act on a SIGTERM.
+    network.machines[host].saving_s = 1000
+    network.cut, network.paused = set(), set()
+    run_alone(network, 5)
+    assert len(network.places()) == 3
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("tie_breaker", [None, 0])
 def test_of_two_halves_only_that_of_the_first_host_goes_on(seed, tie_breaker):

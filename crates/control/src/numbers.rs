@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 const MOST_SPELLS: usize = 4;
 /// A program may make calls of any number of sizes.
 const MOST_SERIES: usize = 256;
-/// A spell ends after so many sound calls like its last bad one.
+/// A spell ends after so many sound calls like its last bad one, or once so many would have been due.
 const SOUND_CALLS: u32 = 16;
+/// By how many other calls the next such call may be overdue, and the spell still be called lasting.
+const OVERDUE_CALLS: u64 = 8;
 /// Smaller inputs are losses, counts and flags, which may have any size.
 const LEAST_BYTES: u64 = 1024;
 /// How many calls show what is usual.
@@ -70,24 +72,52 @@ pub struct Spell {
     pub began: Time,
     /// `None` while the spell lasts.
     pub ended: Option<Time>,
-    sound_calls: u32,
+    /// Whether the latest call like its last bad one is that one, and such calls are still made.
+    is_lasting: bool,
 }
 
 /// The calls of one length in one communicator.
 type Series = (GroupId, u64);
 
+/// What is known of one series.
+struct Usual {
+    calls: u32,
+    /// A falling maximum of the finite ones.
+    exponent: f32,
+    /// Which of all the rank's calls was its latest.
+    latest: u64,
+}
+
+/// A call, as spells see it.
+#[derive(Clone, Copy)]
+struct Seen {
+    at: Time,
+    input: Contribution,
+    /// How many calls the rank has made since the last of the same series, or 1 for the first.
+    period: u64,
+}
+
+/// What has followed the last bad call.
+#[derive(Clone, Copy)]
+struct Since {
+    series: Series,
+    period: u64,
+    like_calls: u32,
+    calls: u64,
+}
+
 #[derive(Default)]
 struct Spells {
     all: VecDeque<Spell>,
-    /// That of the last bad call, while its spell lasts.
-    series: Option<Series>,
+    /// `None` unless the last of them goes on.
+    since: Option<Since>,
 }
 
 /// Follows one rank's inputs.
 #[derive(Default)]
 pub struct NumberMeter {
-    /// The number of calls, and a falling maximum of their exponents.
-    usual: BTreeMap<Series, (u32, f32)>,
+    usual: BTreeMap<Series, Usual>,
+    calls: u64,
     not_finite: Spells,
     huge: Spells,
 }
@@ -96,9 +126,10 @@ impl NumberMeter {
     /// Takes an input.
     pub fn handle_call(&mut self, at: Time, input: Contribution) {
         let is_not_finite = input.exponent == f32::INFINITY;
-        let rise = self.rise(input);
-        self.not_finite.note(at, input, is_not_finite.then_some((Badness::NotFinite, 0.0)));
-        self.huge.note(at, input, (rise >= NOTED_RISE).then_some((Badness::Huge, rise)));
+        let (rise, period) = self.compare(input);
+        let seen = Seen { at, input, period };
+        self.not_finite.note(seen, is_not_finite.then_some((Badness::NotFinite, 0.0)));
+        self.huge.note(seen, (rise >= NOTED_RISE).then_some((Badness::Huge, rise)));
     }
 
     /// The last few of each kind, the oldest first, that began `before` then.
@@ -111,42 +142,57 @@ impl NumberMeter {
             .copied()
     }
 
-    fn rise(&mut self, Contribution { group, bytes, exponent, .. }: Contribution) -> f32 {
-        if bytes < LEAST_BYTES || !exponent.is_finite() {
-            return 0.0;
-        }
+    /// Returns its rise and its period.
+    fn compare(&mut self, Contribution { group, bytes, exponent, .. }: Contribution) -> (f32, u64) {
         if self.usual.len() > MOST_SERIES {
-            self.usual.retain(|_, it| it.0 >= FIRST_CALLS);
-            self.usual.pop_first();
+            let oldest = self.calls.saturating_sub(MOST_SERIES as u64 / 2);
+            self.usual.retain(|_, it| it.latest > oldest);
         }
-        let (calls, usual) = self.usual.entry((group, bytes)).or_insert((0, exponent));
-        let rise = if *calls >= FIRST_CALLS { exponent - *usual } else { 0.0 };
-        (*calls, *usual) = (calls.saturating_add(1), exponent.max(*usual - DECAY));
-        rise
+        let first = Usual { calls: 0, exponent: f32::NEG_INFINITY, latest: self.calls };
+        let usual = self.usual.entry((group, bytes)).or_insert(first);
+        self.calls += 1;
+        let period = self.calls - std::mem::replace(&mut usual.latest, self.calls);
+        if bytes < LEAST_BYTES || !exponent.is_finite() {
+            return (0.0, period);
+        }
+        let rise = if usual.calls >= FIRST_CALLS { exponent - usual.exponent } else { 0.0 };
+        usual.calls = usual.calls.saturating_add(1);
+        usual.exponent = exponent.max(usual.exponent - DECAY);
+        (rise, period)
     }
 }
 
 impl Spells {
-    fn note(&mut self, at: Time, input: Contribution, bad: Option<(Badness, f32)>) {
+    fn note(&mut self, Seen { at, input, period }: Seen, bad: Option<(Badness, f32)>) {
         let Contribution { group, place, step, bytes, .. } = input;
-        let open = self.all.back_mut().filter(|it| it.ended.is_none());
-        match (bad, open) {
-            (None, Some(spell)) if self.series == Some((group, bytes)) => {
-                spell.sound_calls += 1;
-                spell.ended = (spell.sound_calls >= SOUND_CALLS).then_some(at);
+        if let (Some((kind, rise)), None) = (bad, self.since) {
+            if self.all.len() == MOST_SPELLS {
+                self.all.pop_front();
             }
-            (None, _) => {}
-            (Some(_), Some(spell)) => (spell.sound_calls, self.series) = (0, Some((group, bytes))),
-            (Some((kind, rise)), None) => {
-                if self.all.len() == MOST_SPELLS {
-                    self.all.pop_front();
-                }
-                let (began, ended, sound_calls) = (at, None, 0);
-                let spell =
-                    Spell { kind, group, place, bytes, step, rise, began, ended, sound_calls };
-                self.all.push_back(spell);
-                self.series = Some((group, bytes));
-            }
+            let (began, ended, is_lasting) = (at, None, true);
+            self.all.push_back(Spell {
+                kind,
+                group,
+                place,
+                bytes,
+                step,
+                rise,
+                began,
+                ended,
+                is_lasting,
+            });
+        }
+        if bad.is_some() {
+            self.since = Some(Since { series: (group, bytes), period, like_calls: 0, calls: 0 });
+        } else if let Some(since) = &mut self.since {
+            since.like_calls += u32::from(since.series == (group, bytes));
+            since.calls += 1;
+        }
+        let (Some(since), Some(spell)) = (self.since, self.all.back_mut()) else { return };
+        // A length may never recur: DDP makes its buckets anew after the first step.
+        spell.is_lasting = since.like_calls == 0 && since.calls < since.period + OVERDUE_CALLS;
+        if since.like_calls >= SOUND_CALLS || since.calls >= u64::from(SOUND_CALLS) * since.period {
+            (spell.ended, self.since) = (Some(at), None);
         }
     }
 }
@@ -192,7 +238,7 @@ fn first_of(spells: &[(Rank, Spell)], unknown: usize, size: usize) -> Option<Sou
     let mut ranks = Vec::from_iter(alike.filter(|it| it.1.rise > most - NOTED_RISE).copied());
     ranks.sort_by_key(|it| it.0);
     let is_grave = first.kind == Badness::NotFinite || most >= NAMED_RISE;
-    let is_lasting = spells.iter().any(|it| it.1.sound_calls == 0);
+    let is_lasting = spells.iter().any(|it| it.1.is_lasting);
     (is_grave && 2 * (ranks.len() + unknown) <= size).then_some(Source { ranks, is_lasting })
 }
 

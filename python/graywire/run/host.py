@@ -84,14 +84,15 @@ class Host:
             self.kill_at = kill_at
             self.forker.stop(self.start, number)
 
-    def follow(self, plan: Plan, kill_at: float) -> None:
+    def follow(self, plan: Plan, kill_at: float, are_stopped: bool) -> None:
+        """Ranks that ``are_stopped`` for want of a lease could not act on a signal."""
         if plan.run != self.report.run:
             self._take_stock(plan.run)
         report = self.report
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
         # A host that has missed a plan may find that the next job has begun.
-        if not (plan.job or plan.is_urgent):
+        if not (plan.job or plan.is_urgent or are_stopped):
             self.stop(signal.SIGTERM, kill_at)
         if self.kill_at is not None:
             return

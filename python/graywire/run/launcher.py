@@ -30,8 +30,8 @@ class Launcher:
         #: The signal that has told this launcher to end, and whether one has told it to drain.
         self.ending: int | None = None
         self.wants_drain = False
-        #: Until when the ranks may go on.
-        self._until = -math.inf
+        #: Until when the ranks may go on, and whether a signal stops them then.
+        self._until, self._is_enforced = -math.inf, False
         #: By the clock that stands in a pause: when the run was last well, and this host last busy.
         self._well = self._busy = 0.0
         self._has_given_up = False
@@ -50,7 +50,7 @@ class Launcher:
         agreement.turn(host.report, now)
         plan, (job, until) = agreement.plan, agreement.lease
         if not plan.end:
-            host.follow(plan, kill_at)
+            host.follow(plan, kill_at, self._is_enforced and now >= self._until)
         elif plan.end[0]:
             host.stop(signal.SIGTERM, kill_at)
         if host.kill_at is not None and now < self._until:
@@ -60,7 +60,7 @@ class Launcher:
             self._until = until if job == host.report.job else -math.inf
         # A job that a spare may replace at once needs the lease too, though it never asks for it.
         is_training = plan.is_training or host.report.is_training
-        is_enforced = self.rules.may_swap and not (is_training or plan.done)
+        is_enforced = self._is_enforced = self.rules.may_swap and not (is_training or plan.done)
         host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id, is_enforced)
         host.forker.lease.show(plan.spares, self.rules.spares, plan.restarts)
         needs_lease = is_enforced or (is_training and not host.is_past_train)

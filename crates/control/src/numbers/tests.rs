@@ -75,6 +75,26 @@ fn nobody_is_named_for_what_others_have_forgotten_or_cannot_say() {
 }
 
 #[test]
+fn an_overflow_passes_though_its_length_never_recurs() {
+    let job = |calls, nans_from| {
+        let of = |rank| {
+            let mut meter = NumberMeter::default();
+            for place in 0..calls {
+                let is_bad = (rank, place) == (3, 0) || rank == 1 && place >= nans_from;
+                let (group, exponent) = (GroupId::WORLD, if is_bad { INFINITE } else { 0.0 });
+                let bytes = if place == 0 { 9000 } else { 4096 };
+                let input = Contribution { group, place, step: place, bytes, exponent };
+                meter.handle_call(Time(place + 1), input);
+            }
+            (rank, meter.spells(Time::NEVER).collect())
+        };
+        named(Badness::NotFinite, &Vec::from_iter((0..4).map(of)))
+    };
+    assert_eq!(job(12, 99), Some((vec![3], 0, false)));
+    assert_eq!(job(40, 30), Some((vec![1], 30, true)));
+}
+
+#[test]
 fn its_memory_is_bounded() {
     let mut meter = NumberMeter::default();
     for place in 0..40_000 {
