@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`whole_steps` on PyTorch's Gloo, by the first NIC. It has the same buckets, and prints the same lines.
+"""`whole_steps` on PyTorch's Gloo, by the first NIC. It has the same steps, and prints the same lines.
 
 gloo_steps.py BYTES PARTS STEPS
 """
@@ -53,9 +53,9 @@ def main() -> None:
     dist.init_process_group("gloo")
     line = {"batch": "start", "began": began, "returned": [time.monotonic()]}
     print(json.dumps(line), flush=True)
-    run("warming", [BUCKET_BYTES] * 2, False)
-    run("25 MiB", [BUCKET_BYTES] * 3, False)
-    run("4 KiB", [4096] * 10, False)
+    run("warming", [BUCKET_BYTES], False)
+    run("25 MiB", [BUCKET_BYTES] * 2, False)
+    run("4 KiB", [4096] * 3, False)
     for step in range(steps):
         for _ in range(parts):
             run(f"step {step}", uneven_sizes(size // parts), True)
