@@ -13,7 +13,7 @@ Figures are of the Rust library on `bf16` at MTU 9,000, with every element check
 - **Milan:** 32 idle virtual cores with no AVX-512. Its host has other tenants, and two jobs of one build differed by a fifth.
 - **Turin:** 16 virtual cores, whose memory and caches were busy with other work. Two jobs differed by up to a half.
 
-So a difference under 10% means little, even within a job.
+Within a job on Turin, two variants that were the same differed by up to 14%. So a smaller difference means little.
 
 ## Where a short call's time goes
 
@@ -79,6 +79,12 @@ Larger chunks gained no more, and would put more on one link where links are slo
 
 **Between whole builds, these four are lost in Milan's noise.** See the results below.
 
+### A short call's partial sums are not packed
+
+A call of under 128 KiB a rank never proves its links fast, so a job that had made no longer one packed its sums. Now such a call packs only into a standing queue, or if it has under 8 KiB for each owner.
+Within one job on Milan, 64 and 256 KiB took 465 and 784 against 536 and 837 on 2 x 8, and 1,035 and 1,811 against 1,427 and 2,104 on 8 x 4. With AVX-512 it made no difference.
+By the sums' sizes it costs such a call a fifth on links of 1 Gbit/s, which was not timed. It is not in the results below.
+
 ## What gained nothing
 
 | Option | Figures | Why, as we infer |
@@ -95,9 +101,24 @@ Larger chunks gained no more, and would put more on one link where links are slo
 On Turin 25 MiB took 35.7 ms against 36.9 on 16 x 1, and the same on 4 x 1 and 4 x 4. But `a_server_is_spared_for_a_lost_link_only_if_its_other_links_are_full` failed at 5 Gbit/s:
 held acknowledgements use up the window, so that a full link no longer shows a queue. Three percent is not worth that.
 
+### Fewer naps on fast links: lost
+
+A sender that loses its core reads that as a queue, one such sighting lasts for a window, and the thread then naps. On Turin that was 6 ms a rank in about fifteen calls of 100 MiB on 2 x 4, and 31 ms in as many of 25 MiB with eight ranks on three cores.
+[`short-calls-naps.patch`](short-calls-naps.patch), for `75d5d094`, naps on proven links only once a queue has outlasted two windows. But a thread naps only when it has nothing to do, and on crowded cores that lets another run.
+
+| Turin, ms, two jobs | As it is | With the patch | No naps on proven links |
+|---|--:|--:|--:|
+| 2 x 4, 100 MiB | 65, 71 | 64, 73 | 69, 75 |
+| 4 x 1, 100 MiB | 46, 48 | 46, 47 | 44, 47 |
+| 2 x 8 on three cores a host, 25 MiB | 55, 61 | 57, 62 | 60, 62 |
+| 4 x 4 on one core a host, 25 MiB | 98, 111 | 101, 108 | 110, 112 |
+| 4 x 1 on links of 8 Gbit/s, 25 MiB; its processor time | 42.6; 52 | 42.7; 63 | |
+
+It was not tried on a host that steals cores, where naps have taken a third of a call.
+
 ## Results
 
-Milan, `fef99e94` and then this work, with Open MPI's default or ring. Two figures are two jobs.
+Milan, `fef99e94` and then this work as it became `484a92e0`, with Open MPI's default or ring. Two figures are two jobs.
 
 | | Before | After | Open MPI |
 |---|--:|--:|--:|

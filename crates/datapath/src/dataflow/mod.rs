@@ -45,6 +45,7 @@ pub enum ShareProgress {
 
 pub(crate) struct Dataflow {
     staging_bytes: usize,
+    processor_bound: bool,
     /// In the order of their numbers.
     runs: VecDeque<(u64, Box<Run>)>,
     /// The numbers below this have had their runs, or have none here.
@@ -66,6 +67,7 @@ impl Dataflow {
     pub fn new(network: &Network) -> Self {
         Self {
             staging_bytes: network.sizes().staging_bytes,
+            processor_bound: network.sizes().processor_bound,
             runs: VecDeque::new(),
             planned: 1,
             early: BTreeMap::new(),
@@ -296,7 +298,9 @@ impl Dataflow {
         let id = JobId { group: context.group, purpose, index: task };
         let packing = match budget.packing {
             // A small call's time goes on its frames, and not on its arithmetic.
-            Packing::Plain if run.terms.is_small => Packing::Quick,
+            Packing::Plain | Packing::Quick if run.terms.is_small => Packing::Quick,
+            // Such calls never prove links fast, and to pack them takes longer than 10 Gbit/s would save.
+            Packing::Quick if self.processor_bound && !run.terms.is_long => Packing::Plain,
             _ if budget.has_fast_links && run.task(task).to[..] == [context.members.me] => {
                 Packing::Plain
             }
