@@ -77,6 +77,8 @@ It was not traced. Those sizes had gained nothing, and are as they were. So that
 
 Larger chunks gained no more, and would put more on one link where links are slow. Small frames now also ride in front of any train in their batch that is for the same address, and not only the last. That was not timed.
 
+A bug planted in the exchange (`exchanged-sum-is-misplaced.patch`) is caught by seed 9 of the large family, and the planner's own tests caught its first form, which added two servers in another order than the trees do.
+
 **Between whole builds, these four are lost in Milan's noise.** See the results below.
 
 ### A short call's partial sums are not packed
