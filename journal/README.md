@@ -166,6 +166,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [short-calls.md](short-calls.md): why 1 MiB had become slower, what a short call does without, and what each packet still costs.
 - [calm-turns.md](calm-turns.md): failure handling was only 6% of a small call's instructions, and the transport and the router are over half.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
+- [whole-steps.md](whole-steps.md): DDP lost to threads that spun and sat on the backward pass's core; what remains is the cost of each byte.
 - [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's calls into Rust gained, and that Python does not bound a training step.
 - [store-tree.md](store-tree.md): how thousands of ranks share one store.
 - [trees.md](trees.md): reports, excuses and shrinks by tree.

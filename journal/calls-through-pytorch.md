@@ -126,11 +126,30 @@ We guessed that DDP lost time because the thread that completes its futures driv
 [A patch](calls-through-pytorch-asleep.patch) has it sleep. In five turns on a busy machine the step took 1.20 (1.11 to 1.33) of Gloo's against 1.05 (1.02 to 1.52), and with more computing 1.40 against 1.38.
 The work only moved to the engine's thread. It was not kept, and has not been measured with a spare core.
 
+## Where PyTorch's share goes
+
+The race times both rivals alike: batches of calls on distinct buffers, each by its slowest rank. Only PyTorch's loop is in Python, which costs under a microsecond a call.
+
+A trace of turns on 4 x 1 shows about 90 µs between a call's end and the next one's start, where Rust has 1.5. Turns then take 1.6 times as long, with cold caches. A profile with stacks divides a call so:
+
+| Part | Share |
+|---|--:|
+| The engine, and polling for the other ranks | 75% |
+| **The polls of the watch on the caller's frame** | 6.6% |
+| PyTorch's Python; its dispatcher; its flight recorder | 5.1%; 2.9%; 2.6% |
+| Our Python, with pybind11's way into it | 2.8% |
+| Describing the tensors; beginning the watch; the queue | 2.4%; 1.2%; 0.9% |
+
+So nearly half of what is ours was those polls. Until Python 3.13, a null entry ends the interpreter's loop, and leaves one poll at each point (`c112b43b`). The versions that need it are closed to changes, and later ones do without.
+A watched call with five points went from 45, 69 and 64 µs to 2, 4 and 6 on Python 3.10, 3.11 and 3.12, on a crowded core. No race showed it beyond the noise.
+To move our dozen Python frames into Rust would gain 2% at most, and was not done.
+
+With [two more hops](carried-calls.md#the-promise-comes-back), 4 KiB on 4 x 1 take 0.22 to 0.24 ms through PyTorch on the busy machine, where three hops and 32 polls took 0.19 to 0.22, and Open MPI 0.025 to 0.033.
+On the slower EPYC, beside another race, they took 0.54 ms, with 0.27 from Rust and 0.049 for Open MPI. **The aim of 4 times is missed, at 8 to 11.** Why that machine adds 0.28 ms and this one 0.11 was not found.
+
 ## What is left
 
 - The library's profile is flat. A turn that handles one vote takes about 15 µs outside the kernel, and no function of its own has 1%.
 - A lone rank's 38 µs become about 160 between hosts. In a profile of that call, CPython and PyTorch have 16% of a core and the C library and the clock another 15%, in no one function.
   We take the difference for cold caches, and for each rank's being late in turn, but have not shown it.
-- The watch on the caller's frame is a fifth of the 38 µs. CPython runs 32 pending calls at each of the four points on the way out, and each takes two locks.
-  A null entry would end its loop early, but nothing documents that. To begin the polls only when the work is dropped would put off the fence while a traceback is held.
 - Calls that need a copy, such as an all-gather into a list, sends and receives, and all calls under the profiler, still go through Python.

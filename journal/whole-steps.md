@@ -1,36 +1,61 @@
-# Loops that repeat or skip a whole step
+# Whole training steps, and who drives beside the backward pass
 
 ## The problem
 
-Each communicator pairs calls by its own count. An error stops only that communicator's members, and a loop around the whole step then moves them in every other
-communicator too. A grid of 2 by 2 got 110 for 20, with no error ([Z1204](bugs/Z1204-a-whole-step-is-retried-over-several-communicators.md)).
+With every core busy, a step of DDP took 1.13 of Gloo's, where FSDP2's took 0.81. A spare core, HSDP and 2 x 8 had never been measured.
 
-## Options
+## Where the time goes
 
-| Option | Why not |
-|---|---|
-| Refuse other communicators until the failed one has been retried | If the step's first call fails, and the loop skips the step, the next call is on the failed communicator and looks like a retry. The row then gets 11 for 20 |
-| Ask for a step only of processes that have used two communicators | In the very first step, the second has not been used yet |
-| Let a step given to the failed communicator free the others | The row agrees on step 1, and then repeats the column's call |
-| Believe calls that carry a `step=` label | A step with two like calls on the column gives both one label, so the retry's first meets the others' second. Messages carry none |
-| Ask for a step after every error | A program with one communicator is provably right, and is the commonest |
-| **After an error, every communicator of the process needs a step,** but for one whose collectives are all that it has used | Chosen |
+`ddp-comm` has 51 MB of gradients a step, in buckets of about 1, 25 and 25. These are one rank's medians in ms, on an EPYC whose other cores were busy, before any change here.
 
-At first, if that one was the whole job's, nothing needed a step: every peer was stopped by the same call, and a peer that has used more refuses for itself.
-That was wrong, since such a peer may have sent a message or started a sum already ([Z1701](bugs/Z1701-a-spared-process-meets-another-steps-calls.md)).
-A caller may also send a message before it waits for the call that failed, and so before it hears. So the exception is granted only at the next join.
+| 4 x 1 | Forward | Backward | Waiting for the last bucket | Optimizer | A blocking all-reduce of 24 MiB |
+|---|--:|--:|--:|--:|--:|
+| Two cores a host: Gloo | 17 | 36 | 39 | 8 | 23 |
+| Graywire | 17 | **60** | 29 | 9 | 20 |
+| The same with no worker | 17 | 38 | 53 | 7 | 28 |
 
-A program that retries each call by itself is right, and cannot be told from the others. It also gains by not resyncing: one row's failure stops no other row, and no message
-is lost. So it may say what it does, with `GRAYWIRE_RETRY_IN_PLACE`.
+- **With one core a rank,** overlap can hide nothing, so a step is the sum of all processor time. Graywire's threads took 72 ms of it, and Gloo's 54.
+  The thread that completes DDP's futures drove the engine as a caller does. It spun for 100 µs after each input, on the core that the backward pass needed.
+- **With a spare core,** a worker that found itself beside the driver was moved away, and so onto the backward pass's core. The kernel also left the driver there, beside an idle core.
 
-## How it refuses
+## The options
 
-No message changed. The process marks its count as adrift, as a replacement's is. Its next call there ends the epoch, so that members who saw no error get
-`StepFailed` at once, with the first cause. Their next join finds the mark, and all get `ResyncNeeded`. To raise that on the marked rank alone would have left
-the others waiting for a deadline, and given one call two outcomes.
+Each is the step over Gloo's, as the median of nine paired turns of `ddp-comm` on 4 x 1. The quartiles are about 0.05 away. [The patch](whole-steps-waiters.patch) has the switches.
 
-Errors of joins count, since a step may begin by opening or recovering a subgroup. So do interruptions of calls that committed. Calls that the caller's own resync ends do not.
+| The thread that waits for a future | One core | Two cores |
+|---|--:|--:|
+| Drives, and spins before it offers its core | 1.07 | 1.10 |
+| Sleeps, and the engine's thread sleeps between inputs | 1.08 | 1.05 |
+| Drives, and offers its core at once, however often that costs a time slice | 0.97 | 1.14 |
+| The same, but sleeps for 4 ms' worth of inputs once an offer was taken | 1.00 | 1.23 |
+| The same, but naps for 0.5 ms at a time | 0.99 | |
 
-## What is left
+So input is cheapest when it gathers while the application runs. But a thread that always offers its core would lose a slice at every hop to another process, with its own caller waiting.
 
-Graywire cannot see the program's own exceptions. A loop that catches one in mid-step, and starts again, must resync by itself.
+**The design** has the engine's thread drive a large collective for any waiter but the thread that started it. It polls, and offers its core each time. It learns from `/proc` whether the starter wants a core, and which.
+An offer that the starter took is no reason to stop offering. With workers, all threads leave the starter's core, even if they must then share another, and come back once it waits.
+
+At first, a starter that had used its slice and then begun to wait was taken for a stranger, and the engine slept between inputs for the next 64 ms.
+
+## Result
+
+`benchmarks/steps/steps.py --launches 1`, with wheels of `c112b43b` and of this change, on an idle EPYC with no AVX-512. Two races ran at once, on different cores.
+Each cell is the step over Gloo's, and in brackets the same for the slowest step. There were five turns, and two on 2 x 8, so at most 20 steps: **no 99th percentile was measured.**
+
+| | 4 x 1: before | After | A spare core: before | After | 2 x 8: after |
+|---|--:|--:|--:|--:|--:|
+| `ddp-comm` | 1.21 (1.05) | **1.03** (0.96) | 1.18 (1.23) | **1.18 (1.36)** | 0.75 (0.78) |
+| `ddp-llama` | 0.97 (1.10) | 0.91 (0.90) | 1.04 (0.95) | 0.96 **(1.20)** | |
+| `fsdp-llama` | 0.91 (1.00) | 0.89 (0.91) | | | 0.48 (0.49) |
+| `fsdp-comm` | | | 0.59 (0.59) | 0.60 (0.70) | |
+| `hsdp-small` | | | 0.51 (0.55) | 0.57 (0.59) | |
+| `hsdp-llama` | | | | | 0.66 (0.66) |
+
+An earlier build took 0.89 for `ddp-llama` on 2 x 8, and 0.27 for `hsdp-small`. On the busy machine, and before the data path's latest gains, this change took `ddp-comm` from 1.19 to 1.12,
+on one core and on two, and `ddp-llama` from 1.11 to 1.06. With a spare core the slowest step was later in all four rows, which is too few steps to tell from chance, and was not traced.
+
+## What stands in the way
+
+- **DDP on one rank a server is bound by processor time for each byte.** In `ddp-comm` the engine's thread has 44% of the core, and Gloo's threads 37%. Of ours, half is the kernel's, and the copies to and from the heap are the largest single function, at 9%.
+- **Half of Gloo's step is out of reach with a spare core.** The model itself is 55 to 60% of that step, and the last bucket can overlap nothing. A second thread also gains little: 24 MiB take 17 to 20 ms on two, and 26 to 29 on one.
+- **Not measured:** HSDP on 4 x 1 with one core a rank, and any step beside another process that wants the cores.

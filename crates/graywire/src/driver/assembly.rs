@@ -320,6 +320,8 @@ impl Driver {
     ) -> Self {
         Self {
             identity,
+            seats: ProcessLocal::new(parts.crew.seats().clone()),
+            has_spare_cores: !parts.crew.is_empty(),
             writers: ProcessLocal::new([
                 parts.log.writer().clone(),
                 parts.recorder.writer().clone(),

@@ -104,6 +104,14 @@ impl Crew {
         Ok(())
     }
 
+    pub fn seats(&self) -> &Seats {
+        &self.seats
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.mailboxes.is_empty()
+    }
+
     /// Passes on the engine's orders, and wakes the workers that have been sent anything.
     pub fn flush(&mut self, engine: &mut Engine) {
         self.seats.sit(0);

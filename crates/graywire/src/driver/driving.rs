@@ -20,11 +20,12 @@ const BACK_TO_BACK_GAP: Duration = Duration::from_millis(1);
 /// A caller that is back this soon for its open calls has done nothing that they could overlap.
 const RETURN_GAP: Duration = Duration::from_micros(250);
 
-/// The engine's thread. It never polls, since the application may be computing on its core, and it
-/// leaves the loop in order to sleep, so that a caller can take its place meanwhile.
+/// The engine's thread. The application may be computing on its core, so it polls only for large collectives, and
+/// offers the core each time. It leaves the loop in order to sleep, so that a caller can take its place meanwhile.
 struct OwnThread<'a> {
     driver: &'a Driver,
     poller: &'a mut Poller,
+    has_large_collectives: bool,
 }
 
 /// A caller, which drives until its request ends or `until`.
@@ -42,7 +43,30 @@ impl Driven for OwnThread<'_> {
         if !self.driver.outer_poller.is_threads_duty() {
             return Break(Ok(()));
         }
-        self.driver.unless_stopped(|core| core.turn(&self.driver.inbox, is_polling))
+        let Driver { inbox, seats, has_spare_cores, .. } = self.driver;
+        let turn = self.driver.unless_stopped(|core| {
+            if is_polling {
+                core.announce_polling();
+            }
+            let turn = core.turn(inbox, is_polling);
+            self.has_large_collectives = core.has_large_collectives();
+            turn
+        })?;
+        if !self.has_large_collectives {
+            seats.forget_caller();
+        } else if *has_spare_cores && seats.caller_computes(turn.at) && seats.sit(0) {
+            // A thread that cannot move is only slower.
+            let _ = seats.move_away();
+        }
+        Continue(turn)
+    }
+
+    fn wants_to_poll(&self) -> bool {
+        self.has_large_collectives
+    }
+
+    fn is_beside_caller(&self, now: Time) -> bool {
+        self.driver.seats.caller_has_computed(now)
     }
 
     fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End> {
@@ -79,14 +103,15 @@ impl Driver {
     /// The engine's thread. Whenever it is woken, it drives until there is nothing to do, or a
     /// caller wants to.
     pub(super) fn serve(&self) {
+        let mut polling = self.driver_lock.lock().1.in_background();
         loop {
             if self.outer_poller.wake_up() {
                 let (poller, _) = &mut *self.driver_lock.lock();
                 if self.outer_poller.is_threads_duty() {
                     poller.forget();
                 }
-                let thread = &mut OwnThread { driver: self, poller };
-                if event_loop::run(thread, &mut Polling::default()).is_err() {
+                let thread = &mut OwnThread { driver: self, poller, has_large_collectives: false };
+                if event_loop::run(thread, &mut polling).is_err() {
                     return;
                 }
             }
@@ -105,6 +130,7 @@ impl Driver {
         let mut guard = self.driver_lock.lock();
         let (poller, polling) = &mut *guard;
         let away = self.note_return(poller);
+        self.seats.forget_caller();
         // The thread may have ended the request in the turn that this caller has just waited for.
         let drove = match slot.is_done() {
             true => Ok(Time::ZERO),

@@ -11,6 +11,7 @@ use std::sync::atomic::{
     Ordering::{Acquire, Relaxed, Release},
 };
 use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +36,8 @@ pub struct CompletionSlot {
     /// A collective's place in the count of calls, and its step, once the engine has it.
     place: OnceLock<(u64, u64)>,
     ticket: OnceLock<Ticket>,
+    /// The thread that has started it, if no other that waits for it is to drive.
+    starter: OnceLock<ThreadId>,
     /// The span of the caller's latest wait for it. Only an operator reads that.
     awaited_from: AtomicU64,
     awaited_until: AtomicU64,
@@ -94,6 +97,16 @@ impl CompletionSlot {
 
     pub fn ticket(&self) -> Option<Ticket> {
         self.ticket.get().copied()
+    }
+
+    /// Says that the calling thread may compute while another waits for this request, as one that completes its
+    /// future does. That waiter has no core to itself, so the engine's thread drives for it.
+    pub fn leave_to_thread(&self) {
+        let _ = self.starter.set(std::thread::current().id());
+    }
+
+    pub fn may_drive(&self) -> bool {
+        self.starter.get().is_none_or(|&it| it == std::thread::current().id())
     }
 
     pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {

@@ -25,6 +25,17 @@ pub trait Driven {
 
     /// Sleeps until input comes or it is time to `wake`, unless input has come since the last turn.
     fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End>;
+
+    /// Whether the input that it now awaits is worth polling for.
+    fn wants_to_poll(&self) -> bool {
+        true
+    }
+
+    /// Whether a core that it has offered may have gone to its own caller. That is no loss: the caller has work of
+    /// its own until it needs the result, and input is cheaper to read once it has gathered.
+    fn is_beside_caller(&self, _now: Time) -> bool {
+        false
+    }
 }
 
 /// What came of one turn.
@@ -81,12 +92,15 @@ fn take_turns<D: Driven>(
         if let Some(until) = turn.coalesce {
             polling.handle_busy_link();
             std::thread::sleep(until - ended);
-        } else if polling.may_poll(turn.at) {
+        } else if driven.wants_to_poll() && polling.may_poll(turn.at) {
             if polling.may_keep_core(turn.at) {
                 std::hint::spin_loop();
             } else {
                 std::thread::yield_now();
-                polling.handle_yield(ended, now());
+                let back = now();
+                if Polling::is_lost(ended, back) && !driven.is_beside_caller(back) {
+                    polling.handle_yield(ended, back);
+                }
             }
             is_polling = true;
             continue;

@@ -57,6 +57,11 @@ impl Polling {
         Self { longest: SPIN, busy: BUSY_POLL, earned_percent: 200, ..Self::default() }
     }
 
+    /// For the engine's thread, which stands in for these callers while they compute.
+    pub fn in_background(&self) -> Self {
+        Self { longest: self.longest, earned_percent: self.earned_percent, ..Self::default() }
+    }
+
     /// For a thread that runs beside the application. Its polls need only outlast the gaps between
     /// a share's pieces, and the commit that follows them.
     pub fn of_worker() -> Self {
@@ -114,9 +119,14 @@ impl Polling {
         self.call.iter_mut().for_each(|it| it.is_link_bound = true);
     }
 
+    /// Whether an offer of the core, which lasted `from` that time `until` this, has cost a time slice.
+    pub(super) fn is_lost(from: Time, until: Time) -> bool {
+        until - from > SPIN / 2
+    }
+
     /// Learns that the core was offered to others `from` that time, and was back by `until`.
     pub(super) fn handle_yield(&mut self, from: Time, until: Time) {
-        if until - from > SPIN / 2 {
+        if Self::is_lost(from, until) {
             self.shy_until = from + SHYNESS * (until - from).min(2 * SPIN);
         }
     }
