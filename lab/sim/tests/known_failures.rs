@@ -12,8 +12,8 @@ use graywire_sim::campaign::{self, Family};
 #[test]
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
-    let seeds = Vec::from_iter(misses.iter().map(|&(seed, _)| seed));
-    assert_eq!(seeds, [121, 301, 751], "{misses:#?}");
+    let links = [(121, "s1.n1"), (301, "leaf1-spine1"), (751, "s2.n0")];
+    assert_eq!(misses, links.map(|(seed, it)| (seed, format!("{it} was never routed around"))));
 }
 
 /// In the first, the store is down and all ranks but one are paused. In the second, two calls differ while it is cut off.
