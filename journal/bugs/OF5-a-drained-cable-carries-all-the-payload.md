@@ -1,6 +1,6 @@
 # OF5: A drained cable carries all the payload
 
-**State:** open.
+**State:** partly mended. Such a drain is refused, unless the job is another user's.
 
 **Found by.** The testing of the operator's tools.
 
@@ -8,7 +8,11 @@
 
 **Cause.** Such sockets are not pinned, so the routing table chooses their NIC.
 
-**Fix.** None was built. To refuse a drain wherever a socket is not pinned would refuse sound ones, where rules of routing by source keep each address on its own NIC.
-The cause goes only once rails are found from the routes.
+**Fix.** A rank whose socket is not pinned asks the kernel by which interface it reaches the rest of its rail, and objects to a drain of any but its own.
+Where rules of routing by source keep each address on its own NIC, it has no objection.
 
-**Test.** `tools/cli/tests/network/nics.rs`: `known_issue_among_those_a_drained_cable_keeps_its_payload`.
+**What is left.** Another user's job is known only by the interfaces that its ranks name. And such a cable cannot be drained at all until rails are found from the routes.
+
+**Test.** `tools/cli/tests/network/nics.rs`: `among_those_a_cable_that_the_routing_table_still_needs_is_not_drained`.
+
+**Cost.** One look at the routing table for each server, whenever `drain` or `status` asks what a machine's jobs use.

@@ -28,7 +28,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
 - [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
@@ -84,6 +83,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
+- [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md). Partly mended. Such a drain is refused, unless the job is another user's.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
 - [OG5: Another user can forge a nameplate](OG5-another-user-forges-a-nameplate.md). Partly mended. A made-up job still keeps a cable from being called free.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.

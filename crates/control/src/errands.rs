@@ -29,7 +29,8 @@ pub fn run(own: &ControlListener, key: Key, question: Question) -> Option<Vec<u8
     }
 }
 
-/// The asker's own job is among them if it has two interfaces of one cable.
+/// The asker's own job is among them if it has two interfaces of one cable, or the routing table
+/// sends one link's payload by another.
 fn other_jobs(
     siblings: Vec<ControlListener>,
     others: Vec<ControlListener>,
@@ -59,15 +60,18 @@ fn other_jobs(
         job
     };
     let as_aliases = || {
-        let job = cables.iter().any(|it| it.0 != it.1).then(|| other_job(&siblings))??;
-        let links = job.links.map(|it| it.iter().flat_map(aliases).collect());
-        Some(OtherJob { links, ..job })
+        let job = other_job(&siblings)?;
+        let elsewhere =
+            |it: &LinkUse| aliases(it).into_iter().chain(it.through.is_some().then(|| it.clone()));
+        let links = job.links.map(|it| Vec::from_iter(it.iter().flat_map(elsewhere)));
+        let is_misrouted = links.as_ref().is_some_and(|it| !it.is_empty());
+        (is_misrouted || cables.iter().any(|it| it.0 != it.1)).then_some(OtherJob { links, ..job })
     };
     let groups = group(others);
     let mut tasks: Vec<Box<dyn FnOnce() -> Vec<OtherJob> + Send>> = vec![
         Box::new(|| as_aliases().into_iter().collect()),
         Box::new(|| nameplate::other_users(&foreign).into_iter().map(with_aliases).collect()),
-        Box::new(|| nameplate::borrowers().into_iter().map(with_aliases).collect()),
+        Box::new(|| nameplate::other_namespaces().into_iter().map(with_aliases).collect()),
     ];
     for ranks in groups.values() {
         tasks.push(Box::new(|| other_job(ranks).into_iter().map(with_aliases).collect()));

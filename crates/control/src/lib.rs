@@ -120,7 +120,8 @@ pub struct LinkUse {
     pub is_used: bool,
     /// Why the job cannot give it up, if it cannot.
     pub objection: Option<String>,
-    /// The job's own interface, if that is another of the same cable, as a VLAN of it is.
+    /// The job's own interface, if that is another of the same cable, as a VLAN of it is, or one whose
+    /// payload the routing table sends this way.
     pub through: Option<String>,
 }
 

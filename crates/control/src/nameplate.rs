@@ -7,6 +7,7 @@
 //!
 //! Anyone can make such a name. All that it can do is to keep a cable from being called free.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
@@ -67,7 +68,7 @@ impl Nameplate {
     /// Gives the job's `uses` to the other users who wait at this `listener`. It never blocks on them.
     pub fn answer(listener: &UnixListener, uses: impl FnOnce() -> Option<Vec<u8>>) {
         let callers = std::iter::from_fn(|| Some(listener.accept().ok()?.0)).take(MAX_READS);
-        let uses = std::cell::LazyCell::new(uses);
+        let uses = LazyCell::new(uses);
         for caller in callers.filter(|it| !local::is_same_user(it)) {
             let flags = MsgFlags::MSG_NOSIGNAL | MsgFlags::MSG_DONTWAIT;
             let _ = uses.as_ref().map(|it| send(caller.as_raw_fd(), it, flags));
@@ -141,17 +142,28 @@ pub fn other_users(foreign: &[Nameplate]) -> Vec<OtherJob> {
     once_each(used.map(|it| it.as_user_of(&it.interface, Reach::OtherUser)))
 }
 
-/// The jobs of other namespaces that have a macvlan of one of this namespace's interfaces, as far as
-/// this process can see theirs. They cannot be asked.
-pub fn borrowers() -> Vec<OtherJob> {
-    let names = local::listeners_elsewhere(PREFIX);
-    let plates = names.iter().filter_map(|it| Nameplate::parse(it));
-    let plates = Vec::from_iter(plates.filter(|it| it.cable.is_borrowed()));
-    let lent = if plates.is_empty() { Vec::new() } else { cables::lent() };
-    once_each(plates.iter().flat_map(|plate| {
-        let lenders = lent.iter().filter(|it| it.address == plate.cable.address);
-        lenders.map(|it| plate.as_user_of(&it.name, Reach::OtherNamespace))
-    }))
+/// The jobs of other namespaces that have a macvlan of one of this namespace's interfaces, or the cable
+/// that one of those rests on, as far as this process can see theirs. They cannot be asked.
+pub fn other_namespaces() -> Vec<OtherJob> {
+    let (lent, here) = (LazyCell::new(cables::lent), LazyCell::new(cables::all));
+    let mut uses = Vec::new();
+    for (pid, names) in local::listeners_elsewhere(PREFIX) {
+        let stand_ins = LazyCell::new(|| cables::stand_ins(pid).unwrap_or_default());
+        for plate in names.iter().filter_map(|it| Nameplate::parse(it)) {
+            let interfaces = if plate.cable.is_borrowed() {
+                let lenders = lent.iter().filter(|it| it.address == plate.cable.address);
+                Vec::from_iter(lenders.map(|it| &it.name))
+            } else {
+                let is_its = |it: &Cable| stand_ins.get(&plate.cable.name) == Some(&it.name);
+                here.iter()
+                    .filter(|(_, it)| it.is_borrowed() && is_its(it))
+                    .map(|it| it.0)
+                    .collect()
+            };
+            uses.extend(interfaces.iter().map(|it| plate.as_user_of(it, Reach::OtherNamespace)));
+        }
+    }
+    once_each(uses.into_iter())
 }
 
 /// Gathers the links of each job's ranks under its first.

@@ -3,14 +3,20 @@
 //! To read these tables may wait for a lock that every change to any of the machine's interfaces takes.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use netlink_sys::protocols::NETLINK_ROUTE;
 
-use crate::netlink::{attribute, dump};
+use crate::netlink::{attribute, dump, encode, get};
 
 /// The sizes of `ifinfomsg` and `ndmsg`, which both have an interface's index in their second word.
 const LINK_HEADER_BYTES: usize = 16;
 const NEIGHBOUR_HEADER_BYTES: usize = 12;
+/// The sizes of `rtmsg` and of `rtgenmsg`, and the attributes of a question about a namespace.
+const ROUTE_HEADER_BYTES: usize = 12;
+const NAMESPACE_HEADER_BYTES: usize = 4;
+const NETNSA_NSID: u16 = 1;
+const NETNSA_PID: u16 = 2;
 /// For these kinds, the linked interface is the cable's other end.
 const PAIRS: [&str; 2] = ["veth", "netkit"];
 const ELSEWHERE: char = ':';
@@ -46,9 +52,7 @@ pub fn all() -> BTreeMap<String, Cable> {
         let mut lower = link.lower;
         for _ in 0..links.len() {
             (name, lower) = match lower.map(|it| (it, links.get(&it.0))) {
-                Some(((index, Some(namespace)), _)) => {
-                    (format!("{ELSEWHERE}{namespace}.{index}"), None)
-                }
+                Some(((index, Some(namespace)), _)) => (stand_in(namespace, index), None),
                 Some((_, Some(next))) => (next.name.clone(), next.lower),
                 _ => break,
             };
@@ -72,6 +76,41 @@ pub fn lent() -> Vec<Cable> {
     };
     let bodies = dump(NETLINK_ROUTE, libc::RTM_GETNEIGH, &request).unwrap_or_default();
     bodies.into_iter().filter_map(read).collect()
+}
+
+/// What [`all`] calls each interface of the namespace of the process `pid`, by its name there.
+pub fn stand_ins(pid: u32) -> Option<BTreeMap<String, String>> {
+    let request = [vec![0; NAMESPACE_HEADER_BYTES], encode(NETNSA_PID, &pid.to_ne_bytes())];
+    let answer = get(NETLINK_ROUTE, libc::RTM_GETNSID, &request.concat())?;
+    let namespace = word(&attribute(answer.get(NAMESPACE_HEADER_BYTES..)?, NETNSA_NSID)?)?;
+    // It takes no rights to read this table, and an interface that is up is in some multicast group.
+    let groups = std::fs::read_to_string(format!("/proc/{pid}/net/dev_mcast")).ok()?;
+    let read = |line: &str| {
+        let mut words = line.split_whitespace();
+        let index = words.next()?.parse().ok()?;
+        Some((words.next()?.into(), stand_in(namespace, index)))
+    };
+    Some(groups.lines().filter_map(read).collect())
+}
+
+fn stand_in(namespace: u32, index: u32) -> String {
+    format!("{ELSEWHERE}{namespace}.{index}")
+}
+
+/// The interface by which the routing table sends `from` one of this machine's addresses `to` another's.
+pub fn way_out(from: IpAddr, to: IpAddr) -> Option<String> {
+    let octets = |address| match address {
+        IpAddr::V4(it) => it.octets().to_vec(),
+        IpAddr::V6(it) => it.octets().to_vec(),
+    };
+    let (family, bits) = if to.is_ipv4() { (libc::AF_INET, 32) } else { (libc::AF_INET6, 128) };
+    let mut header = vec![0; ROUTE_HEADER_BYTES];
+    header[..3].copy_from_slice(&[family as u8, bits, bits]);
+    let request =
+        [header, encode(libc::RTA_SRC, &octets(from)), encode(libc::RTA_DST, &octets(to))];
+    let answer = get(NETLINK_ROUTE, libc::RTM_GETROUTE, &request.concat())?;
+    let index = word(&attribute(answer.get(ROUTE_HEADER_BYTES..)?, libc::RTA_OIF)?)?;
+    nix::net::if_::if_indextoname(index).ok()?.into_string().ok()
 }
 
 fn links() -> BTreeMap<u32, Link> {

@@ -95,19 +95,21 @@ pub fn listeners(prefix: &str) -> io::Result<BTreeSet<String>> {
     names(OWN_TABLE.as_ref(), prefix, |flags| flags == LISTENING)
 }
 
-/// The same, in the other network namespaces that have a process which this one can see.
-pub fn listeners_elsewhere(prefix: &str) -> BTreeSet<String> {
+/// The same, in the other network namespaces that have a process which this one can see, by one
+/// such process of each.
+pub fn listeners_elsewhere(prefix: &str) -> Vec<(u32, BTreeSet<String>)> {
     // Each namespace's table has an inode of its own, and it takes no rights to read that.
     let inode = |path: &Path| Some(path.metadata().ok()?.ino());
     let mut seen = BTreeSet::from_iter(inode(OWN_TABLE.as_ref()));
-    let read = |table: PathBuf| {
+    let read = |pid: u32| {
+        let table = PathBuf::from(format!("/proc/{pid}/net/unix"));
         let namespace = inode(&table).filter(|it| !seen.contains(it))?;
         let found = names(&table, prefix, |flags| flags == LISTENING).ok()?;
         seen.insert(namespace);
-        Some(found)
+        Some((pid, found))
     };
     let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    processes.map(|it| it.path().join("net/unix")).filter_map(read).flatten().collect()
+    processes.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter_map(read).collect()
 }
 
 /// The names of this namespace's sockets of any kind that begin with `prefix`.

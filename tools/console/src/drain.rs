@@ -197,6 +197,8 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
                 (None, Some(doubt)) => format!("this job obeys the order, but {doubt}"),
                 (None, None) => return Ok(lines),
             };
+        } else if let Some(doubt) = doubt {
+            problem = format!("the order is given, but {doubt}");
         }
     }
     Err(objection.unwrap_or(Error::new(ErrorKind::TimedOut, problem)))

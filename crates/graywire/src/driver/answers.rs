@@ -1,5 +1,6 @@
 //! What a rank answers an operator.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
@@ -10,6 +11,7 @@ use graywire_control::{
 use graywire_engine::{Detour, Snapshot};
 use graywire_join::bootstrap::Bootstrap;
 use graywire_join::directory::{Directory, Listing};
+use graywire_os::cables::way_out;
 use graywire_os::error::During;
 use graywire_os::tuning::LINGER;
 use graywire_watch::far_ends::far_ends;
@@ -141,7 +143,37 @@ impl Driver {
                 through: None,
             })
         };
-        Some(links.into_iter().flatten().filter_map(describe).collect())
+        let mut uses = Vec::from_iter(links.into_iter().flatten().filter_map(describe));
+        uses.extend(self.misrouted(&uses).unwrap_or_default());
+        Some(uses)
+    }
+
+    /// The other interfaces by which the routing table sends to the rest of this rank's rail, while its
+    /// own is among the `uses`. No drain of theirs would stop that.
+    fn misrouted(&self, uses: &[LinkUse]) -> Option<Vec<LinkUse>> {
+        let Identity { layout, settings: Settings { rank, .. }, unpinned, .. } = self.identity();
+        let own = unpinned.as_ref()?;
+        uses.iter().find(|it| it.interface == own.name && it.is_used)?;
+        let others = (0..layout.servers()).filter(|&it| it != layout.server_of(*rank));
+        let rail = others.map(|it| layout.members_of(it));
+        let rail = Vec::from_iter(rail.map(|it| it[layout.place_of(*rank) % it.len()]));
+        let addresses = self.with_core(|core| {
+            Vec::from_iter(rail.iter().filter_map(|it| Some(core.directory().0.get(it)?.control)))
+        });
+        let ways = addresses.ok()?.into_iter().filter_map(|it| way_out(own.address, it.ip()));
+        let describe = |interface: String| LinkUse {
+            objection: Some(format!(
+                "the routing table sends the payload of rank {rank}'s {} by {interface}; give \
+                 each rank the same rail's NIC on every host, or add rules that route by source",
+                own.name
+            )),
+            interface,
+            is_used: true,
+            through: Some(own.name.clone()),
+        };
+        let device = own.name.split(':').next();
+        let ways = BTreeSet::from_iter(ways.filter(|it| Some(&it[..]) != device));
+        Some(ways.into_iter().map(describe).collect())
     }
 
     fn overview(&self) -> Option<Overview> {

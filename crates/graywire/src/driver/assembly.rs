@@ -91,6 +91,10 @@ impl Registration {
         let (basis, heap_file) = self.basis(&map, run_key, &log)?;
         let (nics, layout) = (&basis.nics, basis.nics.ranks().clone());
         let verbs = VerbsNics::open(settings, &ports.interfaces, nics, &basis.heap)?;
+        let unpinned = match (&ports.interfaces[..], &ports.sockets[..]) {
+            ([only], [socket]) if socket.interface().is_none() => Some(only.clone()),
+            _ => None,
+        };
         let listeners = (listener, ports.liveness_connections);
         let watch = self.start_watch(&basis, heap_file, listeners, &ports.interfaces)?;
         let (lineage, placement) = self.take_over(ports.rank_info, &map.directory, nics)?;
@@ -145,7 +149,7 @@ impl Registration {
             size: settings.size,
         };
         let polling = if basis.may_poll { Polling::of_callers() } else { Polling::default() };
-        let identity = basis.into_identity(settings, own);
+        let identity = basis.into_identity(settings, own, unpinned);
         Ok(Driver::new(
             identity,
             parts,
@@ -340,12 +344,18 @@ impl Driver {
 }
 
 impl Basis {
-    fn into_identity(self, settings: Settings, own: Process) -> Identity {
+    fn into_identity(
+        self,
+        settings: Settings,
+        own: Process,
+        unpinned: Option<Interface>,
+    ) -> Identity {
         Identity {
             settings,
             layout: self.nics.ranks().clone(),
             nics: self.nics,
             cross_rail: self.network.cross_rail,
+            unpinned,
             incarnation: own.incarnation,
             heap: Arc::new(self.heap.downgrade()),
             buckets: Buckets::new(&self.heap),

@@ -216,9 +216,10 @@ fn a_containers_macvlan_holds_its_cable_and_no_other() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn known_issue_a_drain_in_a_container_does_not_see_the_hosts_job() {
-    assert!(can_run(&[]), "known issue, not run");
+fn a_drain_in_a_container_sees_the_hosts_job_on_its_cable_and_on_no_other() {
+    if !can_run(&[]) {
+        return;
+    }
     let site = Site::new(3, 2);
     let containers = containers(&site, &[0, 1]);
     let _guest = step_in(&site, &containers, "sub0,sub1");
@@ -228,7 +229,9 @@ fn known_issue_a_drain_in_a_container_does_not_see_the_hosts_job() {
         said = containers[0].attempt("$GRAYWIRE drain s0.n1");
         said.0 == 0 || said.1.contains("runs beside")
     });
-    assert_ne!(said.0, 0, "known issue: {}", said.1);
+    assert_ne!(said.0, 0, "{}", said.1);
+    eventually("it is undrained", || containers[0].attempt("$GRAYWIRE undrain s0.n1").0 == 0);
+    eventually("the other is free", || containers[0].attempt("$GRAYWIRE drain s0.n0").0 == 0);
 }
 
 #[test]

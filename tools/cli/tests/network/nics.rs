@@ -400,13 +400,14 @@ fn ranks_that_have_other_nics_on_each_host_go_by_the_routing_table() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn known_issue_among_those_a_drained_cable_keeps_its_payload() {
-    assert!(can_run(&[]), "known issue, not run");
+fn among_those_a_cable_that_the_routing_table_still_needs_is_not_drained() {
+    if !can_run(&[]) {
+        return;
+    }
     let site = Site::new(3, 2);
     let _job = step_on_crossed_nics(&site);
-    site.drain(0, "s2.n0");
-    assert!(!crate::cables::nic1_carries_payload(&site, 2), "known issue");
+    site.refuses_to_drain("s2.n0", "the routing table sends the payload of rank 5's nic0 by nic1");
+    site.refuses_to_drain("s0.n0", "the routing table sends the payload of rank 1's nic1 by nic0");
 }
 
 #[test]
