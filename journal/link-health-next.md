@@ -1,7 +1,7 @@
 # What link health still needs, and in which files
 
 The aim is that 99 gray links in 100 are left within 200 ms among 4,096 real ranks, uplinks too, for 1% of a core. [The rig](leaves-and-spines.md) measures it, switches [withdraw their uplinks](uplinks.md), and the agent [rests](quiet-agent.md).
-[Much of 1 to 4](frames-as-evidence.md) has been built, which says what is left of them. The pieces touch different files, so they can be done side by side, except that 3 needs 2, and 7 comes last.
+[Much of 1 to 4](frames-as-evidence.md) has been built, which says what is left of them, and so have [5 and 6](sick-switches.md). The pieces touch different files, so they can be done side by side, except that 3 needs 2, and 7 comes last.
 
 | | Piece | Files | Judge it by |
 |---|---|---|---|

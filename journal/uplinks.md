@@ -31,8 +31,7 @@ They are a state machine, `uplinks/choice.rs`.
 
 ## What is left
 
-- The way down misses the 200 ms whenever the verdict takes over about 70 ms. A bridge for that time would be a table of the agent's own, behind a policy rule, which zebra does not manage. For the way down, the spine's agent would have to tell
-  the other leaves' agents. Neither was tried.
+- [Detours](sick-switches.md#detours) now bridge FRR's time.
 - A destination that first appears while the only link to it is out is never learnt. Only a periodic recall would find it, at the price of gray traffic.
 - An ASIC's driver, BIRD, OSPF, IPv6 and unnumbered BGP were not tried. With `nexthop_compat_mode=0` a route does not list its ports, and `netlink-packet-route` 0.33 cannot read next-hop objects, so nothing is taken out.
 - The routes are read whole, every 8 s, and four times a second while any verdict stands. That was not measured with a large table.

@@ -12,7 +12,7 @@ from fabric.job import Work
 from fabric.network import Fabric
 from fabric.shape import Shape
 from fabric.wire import Loss
-from onsets import LAST_MS, LIMIT_MS, recover, strike
+from onsets import LIMIT_MS, recover, strike
 from session import Session, Setup
 from steady import congest
 
@@ -61,7 +61,7 @@ def main() -> bool:
 
         problems = {
             f"The link was not left within {LIMIT_MS} ms.": link_ms > LIMIT_MS,
-            f"The spine was not left within {LAST_MS} ms.": spine_ms > LAST_MS,
+            f"The spine was not left within {LIMIT_MS} ms.": spine_ms > LIMIT_MS,
             "No queue overflowed.": not congestion.promises["congestion"],
             "A healthy link was left.": bool(session.false_reroutes()),
             "A step failed, or its sum was wrong.": not session.job.is_sound(),

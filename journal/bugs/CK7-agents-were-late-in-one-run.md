@@ -18,4 +18,6 @@ The later runs were made to compare the commits, and do not undo the first.
 
 **Cause.** Not traced. Since `c7314f8c` [a calm port rests](../quiet-agent.md), and all ports' probes share one budget, which may matter more on full cores. These runs are too few to tell that from chance.
 
+**Since then** a verdict no longer waits for the next tick's probes, and a doubt gets its probes sooner. [On the rig](../sick-switches.md#on-the-rig), 128 links of 128 were left within 122 ms, on cores that were 80% busy. That trial itself was not run again.
+
 **Fix.** None was tried. Run that trial on both sides of `c7314f8c` in turn, some hundreds of onsets each, on idle cores and on full ones.

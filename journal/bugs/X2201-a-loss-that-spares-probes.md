@@ -1,6 +1,6 @@
 # X2201: Agents are late for a loss that spares their probes
 
-**State:** partly mended. A loss of large frames is found in time from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
+**State:** partly mended. A loss of large frames is found in time on a link of 4 Gbit/s that [passes a trial](../sick-switches.md#large-frames-runs-and-growth), and elsewhere from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
 
 **How it showed.** Two tests of the agent allowed 900 ms, where the promise is 200. In both, 0.5% of the traffic is lost and no probe is, as when only large frames are hit.
 
