@@ -56,8 +56,6 @@ pub struct OpenCall<'a> {
     pub signature: u64,
     /// The caller's.
     pub buffers: &'a Loan,
-    /// `false` for a call that only waits for every member, by summing one byte of zero.
-    pub has_input: bool,
 }
 
 /// One epoch's calls, at the engine's thread. They are numbered in order, from 1.
@@ -269,20 +267,19 @@ impl Dealer {
         mut tasks: Vec<Task>,
         context: &mut Context<'_>,
     ) -> Box<Run> {
-        let OpenCall { reduction, signature, buffers, has_input, .. } = *call;
+        let OpenCall { reduction, signature, buffers, .. } = *call;
         let (resources, members) = (&self.resources, context.members);
         let ([input_bytes, output_bytes], scale) = (buffers.lengths(), resources.network.scale);
         let is_all_reduce = call.shape.collective == Collective::AllReduce;
         let swap = || buffers.alone(|it| it.as_shared().map(SharedBuffer::lend)).flatten();
-        let swapped = (has_input && is_all_reduce).then(swap).flatten();
+        let swapped = is_all_reduce.then(swap).flatten();
         let is_swapped = swapped.is_some();
         // Only neighbours get pieces of these calls' inputs, and they sum them before they vote.
-        let is_summed_here = has_input
-            && (is_all_reduce || call.shape.collective == Collective::ReduceScatter)
+        let is_summed_here = (is_all_reduce || call.shape.collective == Collective::ReduceScatter)
             && members.local().len() > 1;
         let lent =
             swapped.or_else(|| buffers.alone(|it| is_summed_here.then(|| it.lend_input()))??);
-        let device = buffers.alone(|it| it.device()).flatten().filter(|_| has_input);
+        let device = buffers.alone(|it| it.device()).flatten();
         self.offer(call, device.as_deref(), &mut tasks, context);
         let owners = MOST_OWNERS.min(members.layout.servers() as usize);
         // Local peers may read the input where it lies, and they share one copy of a result.
@@ -295,7 +292,7 @@ impl Dealer {
             overwrites,
             signature,
             reduction,
-            input: has_input.then(|| buffers.claim().clone()),
+            input: buffers.claim().clone(),
             lent,
             is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
             is_long: input_bytes.max(output_bytes) / members.local().len() >= LONG_CALL_BYTES,

@@ -26,8 +26,7 @@ use crate::offer::{Hold, Offer, Offered, Unread};
 pub(crate) struct Terms {
     pub signature: u64,
     pub reduction: Reduction,
-    /// `None` for a rendezvous, whose input is one byte of zero.
-    pub input: Option<Claim>,
+    pub input: Claim,
     /// The same input, if pieces of it need not be copies.
     pub lent: Option<Bytes>,
     pub device: Option<Arc<dyn DeviceMemory>>,
@@ -108,7 +107,7 @@ impl Run {
     pub fn new(tasks: Vec<Task>, terms: Terms) -> Self {
         let finals = tasks.iter().filter(|task| is_final(task)).count();
         let count = tasks.iter().flat_map(pieces).count() - finals;
-        let results = ResultBuffer::over(terms.input.clone().filter(|_| terms.overwrites));
+        let results = ResultBuffer::over(terms.overwrites.then(|| terms.input.clone()));
         let mut run = Self {
             terms,
             tasks: Vec::with_capacity(tasks.len() - finals),
@@ -328,14 +327,11 @@ impl Run {
             (Action::Copy, [Input::Own(_)], _) if self.terms.lent.is_some() => return None,
             _ => {}
         }
-        let source = |input: &Input| match (*input, &self.terms.input) {
-            (Input::Own(first), Some(claim)) => {
-                Some(Source::Input(claim.clone(), self.range_of(first, elements)))
+        let source = |input: &Input| match *input {
+            Input::Own(first) => {
+                Some(Source::Input(self.terms.input.clone(), self.range_of(first, elements)))
             }
-            (Input::Own(_), None) => {
-                Some(Source::Piece(Product { bytes: Bytes::from_static(&[0]), partial: false }))
-            }
-            (Input::Piece { .. }, _) => match slots.next()? {
+            Input::Piece { .. } => match slots.next()? {
                 PieceSlot::Filled(piece) => Some(Source::Piece(piece.product.clone())),
                 PieceSlot::Offered(slice) => Some(Source::Offered(slice.clone())),
                 PieceSlot::Awaited { .. } | PieceSlot::Used => None,

@@ -75,7 +75,6 @@ impl PendingCall {
             reduction: self.call.reduction(members),
             signature: self.digest.signature,
             buffers: &self.buffers,
-            has_input: true,
         }
     }
 }
