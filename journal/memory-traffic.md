@@ -5,7 +5,7 @@
 On two servers of eight ranks an all-reduce had 1.4 to 1.6 times Open MPI's speed, and 1.7 to 2.0 in buckets. The aims are 2.0 and 3.0.
 [The copy out was the largest phase](passes-and-waits.md), and had a long tail. The plan was to hide it, and then to make the sums and the tasks cheaper.
 
-**None of that closes the gap.** The ranks of both servers share one machine's memory, and a call takes only 1.3 to 1.5 times as long as that memory needs to move its bytes.
+**None of that closes the gap.** The ranks of both servers share one machine's memory, and a call from Rust takes only about half as long again as that memory needs to move its bytes.
 
 ## The method
 
@@ -95,6 +95,32 @@ Any DDP imports `torch._dynamo`, which takes 82 MiB a rank, with Gloo too. That 
 ### Leases are deleted
 
 [The tests changed with them](changed-tests.md#leases). Two bugs were planted in the buckets' path. `workers_and_trains_break_no_promise` caught `gathered-bucket-is-lent` in 13 seeds of 200, and the heap's own test caught `failed-bucket-stays-attached`.
+
+## The rows, through PyTorch
+
+`race.py --rounds 1` at `3d0414e2`, built with the release profile and not the wheel's, on a calm Milan. **Each row was run once,** with every element checked.
+Open MPI ran only the algorithm that had been its best or nearly so. Unless a row says otherwise it is 25 MiB of `bf16` on 2 x 8.
+
+| | ms | Open MPI | Speed | Processor s/GB, and Open MPI's | MiB held by a server |
+|---|--:|--:|--:|---|--:|
+| 100 calls. The slowest took 1.23 times the median | 33.8 | 43.6 | 1.29 | 1.86, 1.63 | 183 |
+| 256 MiB | 282 | 436 | 1.54 | 1.77, 1.58 | 622 |
+| In a bucket | 25.1 | 43.6 | 1.74 | 1.18 | 125 |
+| 256 MiB in a bucket | 196 | 436 | 2.22 | 1.28 | 455 |
+| 2 GiB in uneven buckets of the backend's | 1,419 | | | 1.20 | 624 |
+| 256 MiB through DDP's reducer | 308 | | | 1.98 | 359 |
+| `f32` | 33.1 | 42.9 | 1.30 | 2.15, 1.60 | 152 |
+| Heavy tails; fresh tensors; unaligned; MTU 1,500 | 31.9; 31.7; 31.9; 32.4 | | | 1.5 to 1.6 | 156 to 281 |
+| Every exponent: `bf16`; `f32`. Both send three times the bytes | 45.1; 48.4 | | | 3.0; 3.2 | 220; 248 |
+| 2 x 4 | 25.6 | 26.0 | 1.02 | 1.38, 0.96 | 92 |
+| 4 x 8 | 53.0 | 64.2 | 1.21 | 1.88, 2.32 | 119 |
+| 8 x 4 | 65.9 | 66.6 | 1.01 | 2.34, 2.50 | 77 |
+| All-to-all | 32.3 | 24.2 | 0.75 | 1.74, 0.78 | |
+
+The harder cases, the slowest call and the memory meet their aims, and no speed does. These links keep their segmentation offload at MTU 1,500. Unequal servers were not run through PyTorch.
+
+**At 25 MiB this race is 4 to 6 ms slower than the Rust program was** on other machines of the kind, where Open MPI took the same time. On 2 x 4 that is 25.6 against 19.7, and both take 36 ms of processor time.
+So the difference is waiting. It was not traced, and a machine with AVX-512 did not show it. Threads that share a core after a long sleep are the first suspect.
 
 ## What stands in the way
 
