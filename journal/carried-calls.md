@@ -119,6 +119,8 @@ So `outcome/` and its model check are again those of `9fe4f9d0`, and no result g
 One from another member is planned, as is one with no data: a plan takes fewer hops for those, and lets two ranks that name different roots find that out while the first member is away.
 At most 32 KiB of results are between their start and their commit, because their messages pass all others.
 
+The campaign again sees the difference. With [a barrier that votes at once](../lab/sim/planted/barrier-votes-at-once.patch), seeds 395 and 1,228 of the first 4,000 are ruled needlessly fenced.
+
 ### What it costs
 
 `graywire perf`, 4 KiB, in µs. The figures are medians of rounds in turn, on 16 cores of an EPYC whose other cores were busy.

@@ -2115,4 +2115,5 @@ Not yet read by another. [The old commit is back](carried-calls.md#the-promise-c
 | `tests/model` | As at `9fe4f9d0`. `carried.rs` and its five planted bugs are deleted | So is all that they tested. The participant no longer knows of carried calls |
 | `tests/job/carried.rs` | The counts of hops are the new design's, and a loss is tried at ten moments, not six. A caller gives up two hops later, once it has voted | Its three tests of the wait for the root and of results in the log went with those. `nobody_is_fenced_in_a_call_that_some_member_never_made_though_most_deciders_are_lost` has the first one's cases, now in a tight loop, and seven more |
 | `exactly_these_seeds_miss_the_200_ms` | **Seed 751 is on the list again** | **Looser, and changed after it failed.** No build leaves that link: with 12 steps for its 4, `9fe4f9d0` and `fef99e94` are ruled broken too. The seed passed only while the job ended within 200 ms of the onset, and its small calls now have more small frames to lose |
-| The same test | Each seed must now miss just the one link that is named | So no other fault of seed 751 may be late, as before. Stricter for the other two |
+| `test_arena.py` | It replaces `in_arena` in `_collectives` | Its use has moved there. Nothing else changed |
+| `exactly_these_seeds_miss_the_200_ms`, again | Each seed must now miss just the one link that is named | So no other fault of seed 751 may be late, as before. Stricter for the other two |

@@ -18,7 +18,7 @@ import torch.distributed as dist
 from test_torch_extras import init
 
 import graywire.torch
-from graywire.torch import _arena, _group
+from graywire.torch import _arena, _collectives, _group
 
 ROOT = Path(__file__).parents[2]
 # Unlike `is_available`, this leaves the process able to fork.
@@ -55,7 +55,7 @@ def start(job, emulator):
             used.append((buffer := _arena.in_arena(*arguments)) is not None)
             return buffer
 
-        _group.in_arena = in_arena
+        _collectives.in_arena = in_arena
         return init(), used
 
     return start
