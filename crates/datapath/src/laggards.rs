@@ -94,7 +94,7 @@ impl Laggards {
         let of_server = |it| lower_median(reporters(layout, it).iter().map(of_member).collect());
         let times = Vec::from_iter((0..layout.servers()).map(of_server));
         let usual = lower_median(times.clone());
-        let mut slowest_first = Vec::from_iter(times.into_iter().zip(0..));
+        let mut slowest_first = Vec::from_iter(times.iter().copied().zip(0..));
         slowest_first.sort_unstable_by(|a, b| b.cmp(a));
         let suspects = std::mem::take(&mut self.suspects);
         for (time, server) in slowest_first {
@@ -104,14 +104,23 @@ impl Laggards {
             } else if lags {
                 // By then the other servers' reports of the same time have come too.
                 let since = suspects.get(&server).copied().unwrap_or(now);
-                let has_room = (self.spared.len() + 1) * SPARED_ONE_IN <= layout.servers() as usize;
-                match has_room && now - since >= 2 * interval(layout) {
+                match now - since >= 2 * interval(layout) && self.make_room(time, &times) {
                     true => self.spared.insert(server, now),
                     false => self.suspects.insert(server, since),
                 };
             }
         }
         self.spared.retain(|_, &mut lagged_at| now - lagged_at < HOLD_DOWN);
+    }
+
+    /// Whether one more may be spared that takes this `time`, if need be in place of a far quicker one.
+    fn make_room(&mut self, time: Duration, times: &[Duration]) -> bool {
+        if self.spared.len() < times.len() / SPARED_ONE_IN {
+            return true;
+        }
+        let quickest = self.spared().map(|it| (times[it as usize], it)).min();
+        let displaced = quickest.filter(|it| time > it.0.mul_f32(LAGGING[0]));
+        displaced.and_then(|it| self.spared.remove(&it.1)).is_some()
     }
 }
 
@@ -136,6 +145,14 @@ mod tests {
         assert_eq!(spared(&[4, 9, 10, 0, 1]), [0, 2]);
         assert_eq!(spared(&[4, 5, 8, 9, 12, 13]).len(), 2);
         assert!(spared(&Vec::from_iter(0..20)).is_empty());
+    }
+
+    #[test]
+    fn a_slow_server_takes_the_place_of_one_that_has_recovered() {
+        let laggards = &mut Laggards::default();
+        assert_eq!(spared_after(laggards, [0, 1], &[4, 5, 8, 9]), [1, 2]);
+        assert_eq!(spared_after(laggards, [2, 3], &[4, 5, 8, 9, 12, 13]), [1, 2]);
+        assert_eq!(spared_after(laggards, [4, 5], &[8, 9, 12, 13]), [2, 3]);
     }
 
     #[test]
