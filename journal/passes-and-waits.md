@@ -160,4 +160,4 @@ So servers of eight ranks that pack tightly send 1.14 times an ordered sum's pay
 | Many servers, lone ranks, and calls under 1 MiB | The sockets take a third to three fifths. On 4 x 1, a call of six packets a rank took 0.48 ms, and one of twelve 1.0 | Cheaper packets. Two servers could exchange partial sums and both finish them, which halves a short call's packets and hops |
 | Unequal servers | Every rank has as many threads as the most crowded server allows, so three ranks carry a server's traffic on three of its eight cores | Shares that are paired with threads by a table, and not by their numbers |
 | All-to-all | Every byte is staged and copied out, since a failed call must leave both buffers as they were | Lending a bucket's slices, which needs readers to have copied them before the commit |
-| **A slow server** | [Six of 500 set the pace](where-the-time-goes.md), and nothing moves work off them | Not built. At the trees' first level, a partial sum depends only on its own server. So an owner can add up for how long each child was the last, and tell the root of one that costs a quarter of a call. The plan then gives it 400 permille, at which it owns nothing. It needs a hold-down, since a spared server looks well, and the judge must not count it as a false reroute |
+| **A slow server** | [Six of 500 set the pace](where-the-time-goes.md), and nothing moves work off them | [Since built](slow-links.md#slow-servers), on another signal. The first design: at the trees' first level, a partial sum depends only on its own server. So an owner can add up for how long each child was the last, and tell the root of one that costs a quarter of a call. The plan then gives it 400 permille, at which it owns nothing. It needs a hold-down, since a spared server looks well, and the judge must not count it as a false reroute |

@@ -81,6 +81,8 @@ Finer shares would gain little: among eight servers, sparing one costs the rest 
 
 - Reports were first sent as a call was planned. All of a step's small buckets are planned at once, so that took four steps.
 - The median was first over the paths that had delivered within 2 s. A server whose window was full of pieces for the slow one had no others, and was spared too. It is now over the last seven.
+- Of seven real servers on an overloaded machine, one at a third of the rate, a healthy one was spared first in one job, which left no room: steps took 5.9 to 6.2 s. Why it had seemed slow was not traced. A server that is twice as slow now takes such a place.
+  In the next job the right one was spared within 2 s, and steps took 4.8 and 3.7 s, where it needs 3.0.
 - A tenant on most of a server's links makes it slow too. The judge [allows that](changed-tests.md#with-slow-servers), and counts any other sparing as a false reroute.
 
 **Left.** A server that is slow only inward is not found, nor one whose pieces take under 20 ms. Small groups all own alike, so the group with most slow servers takes as many owners from every other.
@@ -89,3 +91,36 @@ Finer shares would gain little: among eight servers, sparing one costs the rest 
 
 [The patch that began pieces at blocks](passes-and-waits.md#pieces-begin-at-whole-blocks-undone) had failed the test that a cut of one of two servers leaks nothing, and so did the longer queue target. Here it was [R16](bugs/R16-stale-sender.md), an old leak:
 the verdict was given 2.5 ms into the cut, and the other server's first probe after it was answered before the news had been repeated. That patch was not run again.
+
+Now the end that knows waits (`Reticence` in `transport/src/outage.rs`). A faulty link of one of two servers leaves a probe that ends a silence of 100 ms unanswered for 25 ms. That test passes again. Of eight cuts of the known issue's, one still leaked, about 29 ms after the cut's end, and that was not traced.
+
+## A lost NIC on limited links
+
+Four simulated servers with shared NICs of 1 Gbit/s sum 24 MB, with one seed. A step takes 1.08 times as long without one NIC of eight, and 1.08 without one of four. No real job was timed.
+The healthy step of eight NICs takes 44.5 ms, where an ordered sum's bytes need 36.
+
+## The scenarios' first call: not mended
+
+Simulated scenarios still plan their first call, which the product carries. [That patch](slow-links-first-call.patch) carries it, and mends most of one test's excess. The ratios must be 1.15 at most.
+
+| With a carried first call, six seeds | 4 x 4 on Graywire's switches | 3 x 8 in direct mode | 4 x 8 in direct mode |
+|---|--:|--:|--:|
+| At `fef99e94` | 1.15 to 1.19 | 1.20 to 1.31 | 1.11 to 1.17 |
+| With the patch | 1.13 to 1.17; five pass | 1.21 to 1.26 | 1.06 to 1.16 |
+
+**On four NICs the emulated NIC's pacer is the cause.** A trace of every piece showed results for the degraded server waiting 2 ms behind frames that the pacer had already let go, once at the call's start and once at its end. The call takes 9 ms.
+Three quarters of that lead gave 1.10 to 1.17, and half gave 1.08. More or fewer rounds, other shares, widths, slices and windows, and holding results back all gave 1.15 or more. The shorter lead leaves real emulated processes less slack, and that was not measured.
+
+**On three servers it is mostly the commit.** The step takes 0.35 ms, of which the commit is 0.09, and 0.14 to 0.16 beside the lost link. In a healthy job the root's server begins last and holds the result last, so the others' votes have already come. Now the degraded server is last, and its vote adds a hop and a relay.
+The best of 25 plans gave that server no relief and cut the call into four or five rounds of 4 KB: 1.12 to 1.25, with a mean of 1.15. It would have to finish a hop before the others.
+
+With the patch, `known_issue_the_first_probes_fill_a_shared_queue_of_seconds` also stops failing, for no reason that was found.
+
+## What stands in the way
+
+| Gap | The measurement |
+|---|---|
+| Bytes | The machines sent 2.52 buffers, which is 1.34 times an ordered sum's. Their inputs span 16 binades. No race on limited links has used a real model's gradients |
+| The links' rate | Steady simulated links are 81 to 98% full, from step to step. With stalls, the likeness reached about 70% |
+| Wake-ups | Sleeps fell by about 30%. A slow link still wakes a rank for every three or four frames, and naps of 4 ms seemed to lengthen steps |
+| Size | The rising target has not run on separate machines, and nothing here has on more than 16 |

@@ -1,6 +1,6 @@
 # R16: A rank that was out of touch sends into a link that has been left
 
-**State:** partly mended. Cuts of under 100 ms are left, and the attempt at them failed.
+**State:** partly mended. Cuts of under 100 ms are left, and some of two servers in direct mode.
 
 **How it showed.** A server was cut off while a link elsewhere went gray. When it came back, payload entered that link, 352 ms after the onset.
 
@@ -19,6 +19,8 @@ The monitor's own frames count as asking. Until they did, a rank with nothing to
   `regret`'s draw 0 from 1.20 to 1.35, and 24 more calls failed in 1,500 seeds. No limit covers every cut, since one that falls between two of the monitor's frames shows nothing to the rank.
 - *Two servers in direct mode,* where one paused rank silences its rail just as a cut does. The verdict must be given in the first 2 ms or so of the cut, since it needs the other server's echoes. Waiting there too was tried twice. It once failed a call
   that had time to end (direct seed 2420), and of 24 cuts near the verdict 4 leaked with it and 4 without.
+
+There the faulty link now [waits before it answers](../slow-links.md#the-leak-after-a-cut), which mends the cuts just before a verdict, but not all of the known issue's.
 
 Which cuts of two servers leak moves with any change of timing, since it hangs on whether the server that is cut off has evidence enough to blame its own end. At the last count 1 seed of 12 did.
 So the known issue's test now has the carrier give the verdict, and the test beside it, which expects no leak, still passes partly by luck (BU61).

@@ -95,7 +95,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [R10: Loss of large frames alone is never found beside another tenant](R10-large-frames-beside-a-tenant.md). Partly mended. It is found, in 0.3 to 2 s.
 - [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, and the repro's steps then cost 1.145. Longer steps cost 1.22 to 1.24, and the attempts at that failed.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
-- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
+- [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and some of two servers in direct mode.
 - [RB3: A lower step is taken for lost state](RB3-a-lower-step-is-taken-for-lost-state.md).
 - [RB13: A shrink loses the last holders' steps unsaid](RB13-a-shrink-loses-the-last-holders-steps.md).
 - [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
