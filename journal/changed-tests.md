@@ -2100,7 +2100,7 @@ Not yet read by another.
 | `python/tests/test_fabric.py` | nftables lost the frames | An eBPF program loses the same shares | [The old wire charged agents for each other](leaves-and-spines.md#the-wire) |
 | `known_issue_among_those_a_drained_cable_keeps_its_payload` | The drain succeeded, and the cable was expected to keep its payload | `among_those_a_cable_that_the_routing_table_still_needs_is_not_drained`: it must be refused | [OF5](bugs/OF5-a-drained-cable-carries-all-the-payload.md). The cable is no longer called free, but its payload still cannot be moved |
 | `known_issue_a_drain_in_a_container_does_not_see_the_hosts_job` | Expected to fail | It must pass, and the other cable must be free | [OE6](bugs/OE6-drain-misses-a-job-on-a-subinterface.md) |
-| The judge's count of false reroutes | Any smaller share counted, unless a fault of that server explained it | A plan that spares a server as slow does not count if a tenant or a pause struck most of its links or ranks. It still counts otherwise | [Such a server is slow](slow-links.md#slow-servers), and no link is left. P4 now says so. `a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy` has both sides |
+| The judge's count of false reroutes | Any smaller share counted, unless a fault of that server explained it | A plan that spares a server as slow does not count if a tenant or a pause struck most of its links or ranks, and those of at most a quarter of the servers, rounded up. That last condition came from the reading, and the mended form is unread. It still counts otherwise | [Such a server is slow](slow-links.md#slow-servers), and no link is left. P4 now says so. `a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy` has both sides |
 
 ## With carried calls that vote after their results
 

@@ -70,7 +70,7 @@ With the longer queue target, copies were 0.005 buffers on the machines, and 0.0
 | How much of the time a server's links are busy | Not built. It is near one everywhere if all are alike, and includes latency |
 | **How long its pieces take to its median peer** | Chosen. Others' pieces are slow only toward it. The scheduler has the times already, and they stay long while the server is spared |
 
-Three members of each server report that to member 0 when it changes by a quarter, and never if it is under 10 ms (`datapath/src/laggards.rs`). A server whose median report is twice the median server's, for two intervals, gets 400 permille in the next plan, at which it owns nothing.
+Three members of each server report that to member 0 when it changes by a quarter, and never if it is under 10 ms (`datapath/src/laggards.rs`). A server whose median report is twice the median server's, for 3 s, gets 400 permille in the next plan, at which it owns nothing.
 Finer shares would gain little: among eight servers, sparing one costs the rest a tenth, so it pays from 0.9 of their rate.
 
 | Eight simulated servers, 24 MB a step | Steps, s | Before | The least, if it owns nothing |
@@ -79,10 +79,11 @@ Finer shares would gain little: among eight servers, sparing one costs the rest 
 | One at 0.6 | 3.4, 3.5, 1.8, 1.8 | 3.4 | 1.8 |
 | All alike | 1.9, 1.8, 1.7, 1.7 | The same | 1.7 |
 
+- Those figures are with half a second to confirm a laggard. On 16 machines with the detector on, that spared three or four servers in each of three jobs, some with little stolen time, and the rest sent up to 14% more. It is now 3 s, which has not run there.
 - Reports were first sent as a call was planned. All of a step's small buckets are planned at once, so that took four steps.
 - The median was first over the paths that had delivered within 2 s. A server whose window was full of pieces for the slow one had no others, and was spared too. It is now over the last seven.
 - Of seven real servers on an overloaded machine, one at a third of the rate, a healthy one was spared first in one job, which left no room: steps took 5.9 to 6.2 s. Why it had seemed slow was not traced. A server that is twice as slow now takes such a place.
-  In the next job the right one was spared within 2 s, and steps took 4.8 and 3.7 s, where it needs 3.0.
+  In the next job the right one was spared within 2 s, and steps took 4.8 and 3.7 s, where it needs 3.0. With 3 s to confirm it, they took 3.5 to 3.7 s.
 - A tenant on most of a server's links makes it slow too. The judge [allows that](changed-tests.md#with-slow-servers), and counts any other sparing as a false reroute.
 
 **Left.** A server that is slow only inward is not found, nor one whose pieces take under 20 ms. Small groups all own alike, so the group with most slow servers takes as many owners from every other.
@@ -123,4 +124,5 @@ With the patch, `known_issue_the_first_probes_fill_a_shared_queue_of_seconds` al
 | Bytes | The machines sent 2.52 buffers, which is 1.34 times an ordered sum's. Their inputs span 16 binades. No race on limited links has used a real model's gradients |
 | The links' rate | Steady simulated links are 81 to 98% full, from step to step. With stalls, the likeness reached about 70% |
 | Wake-ups | Sleeps fell by about 30%. A slow link still wakes a rank for every three or four frames, and naps of 4 ms seemed to lengthen steps |
-| Size | The rising target has not run on separate machines, and nothing here has on more than 16 |
+| Size | Nothing here has run on more than 16 machines |
+| The detector on, or a very slow server | At `c112b43b`, 16 other machines took 13.3 and 14.1 s for 400 MB, where `fef99e94` took 22.6. With the detector off they took 11.9 s, beside a spared server that was 53% stolen. That job sent 98 packets for each MB, as the fixed target of 12 ms had, so the target probably rose |

@@ -21,6 +21,8 @@ const INTERVAL_FOR_EACH_SERVER: Duration = Duration::from_millis(12);
 const LEAST_INTERVAL: Duration = Duration::from_millis(250);
 /// A server lags from this many times the median server's time, and until it is under the second.
 const LAGGING: [f32; 2] = [2.0, 1.4];
+/// A server must lag for this long first. On a busy network any may for a second, and to spare it costs the rest.
+const CONFIRMATION: Duration = Duration::from_secs(3);
 /// A server that is spared has little to send, and may only seem to have recovered.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 /// At most one server in this many is spared, or the others would have too much more to do.
@@ -104,7 +106,8 @@ impl Laggards {
             } else if lags {
                 // By then the other servers' reports of the same time have come too.
                 let since = suspects.get(&server).copied().unwrap_or(now);
-                match now - since >= 2 * interval(layout) && self.make_room(time, &times) {
+                let is_sure = now - since >= CONFIRMATION.max(2 * interval(layout));
+                match is_sure && self.make_room(time, &times) {
                     true => self.spared.insert(server, now),
                     false => self.suspects.insert(server, since),
                 };
@@ -141,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_server_is_spared_if_most_of_its_reporters_lag_and_few_others_do() {
-        let spared = |slow: &[Member]| spared_after(&mut Laggards::default(), [0, 1], slow);
+        let spared = |slow: &[Member]| spared_after(&mut Laggards::default(), [0, 4], slow);
         assert_eq!(spared(&[4, 9, 10, 0, 1]), [0, 2]);
         assert_eq!(spared(&[4, 5, 8, 9, 12, 13]).len(), 2);
         assert!(spared(&Vec::from_iter(0..20)).is_empty());
@@ -150,18 +153,18 @@ mod tests {
     #[test]
     fn a_slow_server_takes_the_place_of_one_that_has_recovered() {
         let laggards = &mut Laggards::default();
-        assert_eq!(spared_after(laggards, [0, 1], &[4, 5, 8, 9]), [1, 2]);
-        assert_eq!(spared_after(laggards, [2, 3], &[4, 5, 8, 9, 12, 13]), [1, 2]);
-        assert_eq!(spared_after(laggards, [4, 5], &[8, 9, 12, 13]), [2, 3]);
+        assert_eq!(spared_after(laggards, [0, 4], &[4, 5, 8, 9]), [1, 2]);
+        assert_eq!(spared_after(laggards, [5, 9], &[4, 5, 8, 9, 12, 13]), [1, 2]);
+        assert_eq!(spared_after(laggards, [10, 14], &[8, 9, 12, 13]), [2, 3]);
     }
 
     #[test]
     fn a_moment_is_not_enough_and_a_recovery_must_last() {
         let laggards = &mut Laggards::default();
-        assert!(spared_after(laggards, [0, 0], &[4, 5]).is_empty());
-        assert!(spared_after(laggards, [1, 2], &[]).is_empty());
-        assert_eq!(spared_after(laggards, [3, 4], &[4, 5]), [1]);
-        assert_eq!(spared_after(laggards, [5, 30], &[]), [1]);
-        assert!(spared_after(laggards, [31, 35], &[]).is_empty());
+        assert!(spared_after(laggards, [0, 2], &[4, 5]).is_empty());
+        assert!(spared_after(laggards, [3, 3], &[]).is_empty());
+        assert_eq!(spared_after(laggards, [4, 8], &[4, 5]), [1]);
+        assert_eq!(spared_after(laggards, [9, 35], &[]), [1]);
+        assert!(spared_after(laggards, [36, 40], &[]).is_empty());
     }
 }

@@ -72,13 +72,18 @@ fn replans(case: &Case<'_>) -> Vec<Shift> {
     shifts
 }
 
-/// Whether anything, a tenant or a pause included, has struck most of `server`'s ranks or their links.
+/// Whether anything, a tenant or a pause included, has struck most of `server`'s ranks or their links,
+/// and those of no more than a quarter of all servers. What strikes more makes none of them stand out.
 fn is_held_up(case: &Case<'_>, server: u32, from: Time, until: Time) -> bool {
     let active = case.active_intervals.iter().filter(|it| it.overlaps(from - AFTERMATH, until));
     let targets = active.flat_map(|it| &it.event.targets);
     let struck = targets.flat_map(|it| it.links(&case.scenario.fabric.topology)).collect();
-    let ranks = ranks_of(case, server);
-    2 * ranks.clone().filter(|&rank| !is_sound(case, rank, &struck)).count() > ranks.len()
+    let is_struck = |&server: &u32| {
+        let ranks = ranks_of(case, server);
+        2 * ranks.clone().filter(|&rank| !is_sound(case, rank, &struck)).count() > ranks.len()
+    };
+    let servers = case.scenario.fabric.topology.servers;
+    is_struck(&server) && (0..servers).filter(is_struck).count() as u32 <= servers.div_ceil(4)
 }
 
 /// The first of each run of steps in which a link was passed over.

@@ -96,9 +96,15 @@ fn a_replan_counts_unless_a_fault_of_its_server_explains_it() {
 #[test]
 fn a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy() {
     let (everywhere, slow) = (r#"target = "s1", kind = "cross""#, DegradedServer::slow(1).permille);
-    let cases = [(everywhere, slow), (everywhere, 800), (TENANT, slow), (LOSS_ELSEWHERE, slow)];
+    let cases = [
+        (everywhere, slow),
+        (everywhere, 800),
+        (TENANT, slow),
+        (LOSS_ELSEWHERE, slow),
+        (r#"target = "access", kind = "cross""#, slow),
+    ];
     let counts = cases.map(|(event, it)| judge(event, &[plan(0, 1, it)], even).false_reroutes);
-    assert_eq!(counts, [0, 1, 1, 1]);
+    assert_eq!(counts, [0, 1, 1, 1, 1]);
 }
 
 #[test]
