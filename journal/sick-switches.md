@@ -91,8 +91,16 @@ The links are veths, which claim 10 Gbit/s, and probes pass their queues of 40 M
 | An uplink, either way | **165 of 183** | 58, over 400 |
 | A spine of four links | **39 of 52** | 72, over 400 |
 
-**The late uplinks and spines had timely verdicts,** of 38 to 99 ms in the 20 that were printed. To add a route or set a port's state takes the kernel's one lock on networks, which the other rigs' agents hold for long as they attach and detach their programs.
-With four rigs on a busy machine, a thread timed that lock beside 58 uplinks. 56 met no wait of over 3 ms, and all of those were left within 98 ms. The other two met waits of 528 and 641 ms, and the second was the one late onset.
+**The late uplinks and spines had timely verdicts,** of 38 to 99 ms in the 20 that were printed. To add a route or set a port's state takes the kernel's one lock on networks, and FRR needs it too.
+So a thread timed that lock beside 148 more onsets, with four rigs on 16 cores of a machine where other tests ran, under an older build's job.
+
+| | Left within 200 ms | The late ones |
+|---|---|---|
+| An uplink | 99 of 104 | Each met waits of 407 to 641 ms in all |
+| A spine | 29 of 30 | It met 545 ms |
+| A dead uplink | 14 of 14 | |
+
+Who held the lock was not traced. Agents do as they attach and detach their programs, but five of those six came while the four rigs took turns at that. **So 99 in 100 has not been shown for uplinks or spines,** and needs one rig alone on a machine.
 A real switch has no seven others on its kernel, but a driver may hold that lock too. Only a deflection in eBPF could do without it, and that was not built.
 
 | | |
@@ -102,3 +110,28 @@ A real switch has no seven others on its kernel, but a driver may hold that lock
 | A busy port, of four | 0.51% |
 | A step with one NIC of eight lost, on links of 20 Mbit/s and cores that were 31% busy | 1.08 times, as the median of 6 onsets |
 | The same with one NIC of two; an uplink of two; a spine of two | 1.25 to 1.43; 1.06 to 1.10; 1.07 to 1.20 |
+
+On that shared machine, 16 dead links of 16 were left within 116 ms, and 16 idle gray ones within 151. A link with 34 outages in 50 s was left twice, and held for 1 and then 4 s.
+
+**An hour of incast,** with 1e-5 lost on every link and agents on all 32 ports, gave no verdict in 3,600 s, while queues dropped 2,828,209 frames. It is weaker evidence than it sounds.
+The agents used `--counting counters`, since their tracepoints would have slowed all else on the machine. They were `35f66b21`'s, which condemn more readily. And they shared two full cores, so the job was slow and they may have sent fewer probes.
+With colours, 60 s and 125,325 drops gave no verdict.
+
+## 16,384 simulated ranks
+
+`graywire sim scenarios/16384-ranks-faults.toml`, at `35f66b21`, took 404 s of processor time and 11.5 GB. Its switches are the emulated ones, and not agents, and a bucket is only 64 KiB. It was run once.
+
+| Fault | |
+|---|---|
+| A link loses 0.5% | Left after 33 ms |
+| A leaf of 32 hosts loses 0.5% | Left after 34 ms |
+| A server is killed in a step, and returns | Noticed after 7 ms. That step failed on all ranks, and later ones took 1.01 times as long |
+
+All 1.07e9 elements were exact, and no healthy link was left.
+
+## What is left
+
+- No row has its 300 onsets. A spine's takes 15 s, since agents and job start afresh after every two.
+- A leaf that loses what it *receives* was not run. Its 32 hosts then each judge alone, so one may be late about once in 50 such faults, by the wait for a first loss.
+- Detours were not run under IPv6, in a VRF, with BIRD, or with a large table, which is read whole at each decision.
+- Links whose probes are small got a fifth fewer, and no quicker case. In the model, a loss that mostly spares them now takes a median of 149 ms, where it took 132.
