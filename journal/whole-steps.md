@@ -54,8 +54,10 @@ Each cell is the step over Gloo's, and in brackets the same for the slowest step
 An earlier build took 0.89 for `ddp-llama` on 2 x 8, and 0.27 for `hsdp-small`. On the busy machine, and before the data path's latest gains, this change took `ddp-comm` from 1.19 to 1.12,
 on one core and on two, and `ddp-llama` from 1.11 to 1.06. With a spare core the slowest step was later in all four rows, which is too few steps to tell from chance, and was not traced.
 
+At `e7ddc976`, six turns on 4 x 1 of the busy machine gave 0.88 for `hsdp-llama`, 0.60 for `hsdp-small`, 1.00 for `ddp-comm` and 1.01 for `ddp-compute`.
+
 ## What stands in the way
 
 - **DDP on one rank a server is bound by processor time for each byte.** In `ddp-comm` the engine's thread has 44% of the core, and Gloo's threads 37%. Of ours, half is the kernel's, and the copies to and from the heap are the largest single function, at 9%.
 - **Half of Gloo's step is out of reach with a spare core.** The model itself is 55 to 60% of that step, and the last bucket can overlap nothing. A second thread also gains little: 24 MiB take 17 to 20 ms on two, and 26 to 29 on one.
-- **Not measured:** HSDP on 4 x 1 with one core a rank, and any step beside another process that wants the cores.
+- **Not measured:** any step beside another process that wants the cores.
