@@ -42,6 +42,14 @@ def links(w, rounds):
 
 
 @trial(4)
+def plugin_calm(*where):
+    """No fault, to show how long a stream waits behind the others on full links."""
+    w = links(Plugged(*where, 3, 1, 4, **PLUGIN | dict(channels=4)), 0)
+    sleep(20)
+    return w
+
+
+@trial(4)
 def plugin_links(*where):
     return links(Plugged(*where, 3, 1, 4, **PLUGIN | dict(channels=4)), 16)
 
