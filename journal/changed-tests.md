@@ -2117,3 +2117,16 @@ Not yet read by another. [The old commit is back](carried-calls.md#the-promise-c
 | `exactly_these_seeds_miss_the_200_ms` | **Seed 751 is on the list again** | **Looser, and changed after it failed.** No build leaves that link: with 12 steps for its 4, `9fe4f9d0` and `fef99e94` are ruled broken too. The seed passed only while the job ended within 200 ms of the onset, and its small calls now have more small frames to lose |
 | `test_arena.py` | It replaces `in_arena` in `_collectives` | Its use has moved there. Nothing else changed |
 | `exactly_these_seeds_miss_the_200_ms`, again | Each seed must now miss just the one link that is named | So no other fault of seed 751 may be late, as before. Stricter for the other two |
+
+## The hosts' allowance for probes
+
+Not yet read by another.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late` | Seeds 0 to 7 | Seeds 0 to 199, up to the first that is late | The first eight are now in time, and the bug is not mended |
+| `known_issue_a_spine_that_loses_much_may_still_double_a_steps_time` | Seed 7 | Seeds 2 to 39, up to the first that costs 1.5 times | Likewise |
+| `known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out` | Queues of 4,000 bytes, from seed 115 to the first that leaves a link | Of 3,000 bytes, from seed 5 | At 4,000 that now took ten minutes on a busy machine. The test that limits how often it happens at 4,000 is unchanged |
+| `time_to_a_verdict`, in `7563a64e` | For 0.5% of large frames, a median and a worst of 145 and 171 ms where queues mark, and 56 and 90 in direct mode | 131 and 171; 55 and **99** | It is a snapshot |
+| The same, later | Those; 5% up, 40 and 40 where queues mark, and 31 and 88 in direct mode; 0.5% up there, 23 and 34 | 131 and **194**; 51 and **112**; 40 and **41**; 31 and 51; 19 and 31 | Likewise. The bold ones are later than before, and within the 200 ms |
+| `exactly_these_seeds_miss_the_200_ms` | Seeds 121, 301 and 751 | 121 and 301 | 751 no longer misses. Its job may only end sooner, which was not traced |

@@ -52,4 +52,4 @@ among 36, 72 and 144 servers, where each may be 1.3 times the one before:
 | Their sum | 2,189, 2,150, 2,749 | 2,382, 2,207, 2,712 |
 
 That commit held the four seeds' sums to the same limit, and they grow by 1.28 and 1.23. But a second reader found that looser, and a failing fault test calls for a fix of the system. So the test is as it was, and
-**the change is undone.** [source-ports-always.patch](source-ports-always.patch), which is that commit's code, has both. What sometimes adds 200 frames must be traced and mended first. The change also needs a test of its own.
+**the change is undone.** [source-ports-always.patch](source-ports-always.patch) has it, with a test of its own. What sometimes adds 200 frames must be traced and mended first.

@@ -114,7 +114,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
-- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Partly mended. A loss of large frames is found in time from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
+- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Partly mended. A loss of large frames is found in time on a link of 4 Gbit/s that [passes a trial](../sick-switches.md#large-frames-runs-and-growth), and elsewhere from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
 - [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md). Partly mended. The send is. A stall that was seen once in trying to break the fix is open, and has no test.
 - [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md). Partly mended. Reordering no longer passes for loss, but the wait for that makes a heavy loss late at times, if its host seldom runs.
 - [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.

@@ -24,6 +24,9 @@ None ends it, and all three together hide real faults. Of 16 simulated links tha
 **A second fix.** Most of these verdicts rested on one loss for each reflector, among hundreds of discarded trains, since payload's drops had given the test credit. A test of large probes now has no credit, and the stricter bound, once a queue has overflowed.
 A train's losses also count as one event. Runs that left a link fell from 9 of 60 to 1 of 60 new ones. It is still open: seed 99 of the queue of 4,000 bytes leaves one. A real loss of 5% on a slow link is [late more often](../one-detector.md#each-change-by-itself).
 
+**A third fix.** Beside an overflow, a reflector's losses lapse after 500 ms, and a heavy loss of large probes is forgotten if payload belies it ([the entry](../payload-pays-for-probes.md)).
+Of 12 runs each, a queue of 3,000 bytes beside a tenant then left a link in 2, and one that holds a single packet in all. Those were not run before.
+
 **Test.** `crates/probe/tests/blame.rs`: `shallow_queues_that_count_bytes_take_no_link_out`, which showed the first cause once other changes had moved its timing, and `queues_of_under_three_packets_seldom_take_a_link_out`.
 `known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out` is expected to fail. Its first seed does, and if the timing moves it goes on to the next that does.
 

@@ -10,6 +10,7 @@ Each verdict then became a message from every rank to each of its neighbours, ho
 
 **Fix.** At most four messages of verdicts are on their way to a peer, and later news is merged (`multipath/src/news.rs`).
 [A model](../shared-bottleneck.md) shows that most of the load is a silence's single probes, which no budget limited. They now back off while all of a server's links are jammed, and the model's job then steps unless the queue holds over a second.
+Beside payload that such a bottleneck holds up, [probes now get a small share of it](../payload-pays-for-probes.md).
 
 **Test.** `verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them`, in `crates/multipath/tests/crowds.rs`, held 4,500 messages before. `lab/sim/tests/shared_hosts.rs` has the model, with `known_issue_the_first_probes_fill_a_shared_queue_of_seconds`.
 

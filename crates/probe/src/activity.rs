@@ -34,8 +34,6 @@ const CROWDED: Duration = Duration::from_micros(500);
 const SPARE_CORES: [f32; 2] = [0.65, 0.9];
 /// With so much of a core spare, thin payload may have all the probes that its link is owed.
 const AMPLE_CORES: f32 = 0.4;
-/// Reports open so many times fewer tests while probes yield.
-const YIELDING_RATION: u32 = 4;
 
 /// When trains of probes look for a loss that nothing has reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,7 +75,7 @@ pub(crate) struct Activity {
     lateness: Duration,
     /// When a slow wire would have carried the payload so far.
     loaded_until: Time,
-    /// Since when the transport has had something to deliver, and when that last was for two rounds.
+    /// Since when the transport has had a backlog, and when that last was for half the deadline.
     backlog_at: Option<Time>,
     behind_at: Option<Time>,
 }
@@ -130,9 +128,10 @@ impl Activity {
         }
     }
 
-    pub fn note_backlog(&mut self, now: Time, is_drained: bool) {
-        self.backlog_at = self.backlog_at.or(Some(now)).filter(|_| !is_drained);
-        if self.backlog_at.is_some_and(|at| now - at > 2 * ROUND) {
+    /// Learns whether the transport `has_backlog` in its own queue or a path's, and if that `is_moving`.
+    pub fn note_backlog(&mut self, now: Time, has_backlog: bool, is_moving: bool) {
+        self.backlog_at = self.backlog_at.or(Some(now)).filter(|_| has_backlog);
+        if is_moving && self.backlog_at.is_some_and(|at| now - at > DEADLINE / 2) {
             self.behind_at = Some(now);
         }
     }
@@ -242,17 +241,17 @@ impl Activity {
 
     /// Whether a report of loss may open a test.
     pub fn is_heeded(&self, now: Time) -> bool {
-        self.rationed_until - now < REPORT_BURST * self.report_interval()
+        self.rationed_until - now < REPORT_BURST * REPORT_INTERVAL
     }
 
     /// Notes that one has.
     pub fn note_test(&mut self, now: Time) {
-        let interval = self.report_interval();
-        self.rationed_until =
-            (self.rationed_until.max(now) + interval).min(now + (REPORT_BURST + 1) * interval);
+        self.rationed_until = (self.rationed_until.max(now) + REPORT_INTERVAL)
+            .min(now + (REPORT_BURST + 1) * REPORT_INTERVAL);
     }
 
-    fn report_interval(&self) -> Duration {
-        REPORT_INTERVAL * if self.is_yielding { YIELDING_RATION } else { 1 }
+    /// Learns that another link has been found faulty, which explains the last false alarms.
+    pub fn forgive_tests(&mut self) {
+        self.rationed_until = Time::ZERO;
     }
 }

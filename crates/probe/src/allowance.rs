@@ -28,6 +28,8 @@ const FOR_A_LOSS: f32 = 1000.0;
 
 #[derive(Default)]
 pub(crate) struct Allowance {
+    /// Whether small probes are known to take from the job. Large ones always do.
+    pub is_contended: bool,
     /// In probes of each size.
     debts: [f32; 2],
     /// The frames of payload on both ways, each of which fades over `MEMORY`.
@@ -62,21 +64,23 @@ impl Allowance {
     }
 
     pub fn spend(&mut self, size: Size, probes: usize) {
-        self.debts[size as usize] += probes as f32;
+        if size == Size::Full || self.is_contended {
+            self.debts[size as usize] += probes as f32;
+        }
     }
 
     /// The part of its credit for probes of this `size` that is left. Small ones cost nothing in
-    /// a pause.
+    /// a pause, or where payload has room.
     pub fn left(&self, now: Time, size: Size) -> f32 {
         match size {
-            Size::Small if !self.is_beside_payload(now) => 1.0,
+            Size::Small if !self.is_contended || !self.is_beside_payload(now) => 1.0,
             _ => 1.0 - self.debts[size as usize] / self.credit(now, size),
         }
     }
 
-    /// Whether what the link is owed would be many times the payload's frames.
+    /// Whether payload is moving, and what the link is owed would be many times its frames.
     pub fn is_thin(&self, now: Time) -> bool {
-        self.frames(now) < THIN_FRAMES
+        self.frames(now) < THIN_FRAMES && self.carried_at.is_some_and(|at| now - at < DEADLINE / 2)
     }
 
     fn is_beside_payload(&self, now: Time) -> bool {

@@ -104,6 +104,11 @@ impl Budget {
         }
     }
 
+    /// The processor's time that so many `probes` take to send.
+    pub fn sending_time(&self, probes: usize) -> Duration {
+        self.sending * probes as u32
+    }
+
     pub fn refill(&mut self, now: Time, share: Share) {
         // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
         self.share = self.pace
@@ -118,12 +123,6 @@ impl Budget {
         self.kind = share;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.credit(elapsed);
-    }
-
-    /// Whether a large probe is not known to cost much more than a small one, as it does on a slow
-    /// wire.
-    pub fn has_cheap_large(&self) -> bool {
-        self.is_measured && self.costs[Size::Full as usize] <= 3 * self.costs[Size::Small as usize]
     }
 
     /// Whether a test with large probes would take over half of the deadline, even to pass.

@@ -11,16 +11,16 @@ use graywire_transport::FrameCounts;
 use graywire_wire::Time;
 
 use crate::ledger::Peer;
-use crate::tolerance::{DEADLINE, ROUND};
+use crate::tolerance::ROUND;
 
 /// For how long a late frame shows that the link reorders.
-const MEMORY: Duration = DEADLINE.saturating_mul(5);
+const MEMORY: Duration = Duration::from_secs(10);
 
 /// That of one direction of a link.
 #[derive(Default)]
 pub(crate) struct Disorder {
     until: Time,
-    /// The losses with each peer that late frames may yet cancel, and until when.
+    /// For each peer, the frames since a loss that late ones may yet cancel, and until when.
     held: BTreeMap<Peer, (FrameCounts, Time)>,
 }
 
@@ -30,17 +30,18 @@ impl Disorder {
         if counts.late > 0 {
             self.until = now + MEMORY;
         }
-        if now >= self.until || counts.lost == 0 && counts.late == 0 {
+        if now >= self.until || counts.lost == 0 && !self.held.contains_key(&peer) {
             return counts;
         }
         let (mut held, due) = self.held.remove(&peer).unwrap_or((Default::default(), now + ROUND));
-        held += FrameCounts { frames: 0, marked: 0, late: 0, ..counts };
-        let cancelled = counts.late.min(held.lost);
-        if cancelled < held.lost {
-            self.held.insert(peer, (without(held, cancelled), due));
+        held += counts;
+        let cancelled = held.late.min(held.lost);
+        let held = without(held, cancelled);
+        if held.lost == 0 {
+            return held;
         }
-        let FrameCounts { frames, marked, late, .. } = counts;
-        FrameCounts { frames, marked, late: late - cancelled, ..FrameCounts::default() }
+        self.held.insert(peer, (held, due));
+        FrameCounts::default()
     }
 
     /// The next losses that nothing has cancelled in time.
@@ -56,10 +57,24 @@ fn without(counts: FrameCounts, late: u32) -> FrameCounts {
     let runs = counts.runs.min(lost);
     FrameCounts {
         lost,
-        lost_bytes: counts.lost_bytes / counts.lost * lost,
+        lost_bytes: counts.lost_bytes / counts.lost.max(1) * lost,
         runs,
+        late: counts.late - late,
         long_runs: counts.long_runs.min(lost - runs),
         queueing: counts.queueing / counts.runs.max(1) * runs,
         ..counts
     }
+}
+
+#[test]
+fn late_frames_cancel_a_run_and_leave_the_lone_loss_beside_it() {
+    let (mut disorder, now, none) = (Disorder::default(), Time::ZERO, FrameCounts::default());
+    let gaps = FrameCounts { frames: 50, lost: 9, runs: 2, long_runs: 1, ..none };
+    assert_eq!(disorder.settle(now, 1, gaps), gaps, "nothing has been late yet");
+    disorder.settle(now, 1, FrameCounts { late: 9, ..none });
+    assert_eq!(disorder.settle(now, 1, gaps), none);
+    assert_eq!(disorder.settle(now, 1, FrameCounts { frames: 10, late: 8, ..none }), none);
+    assert_eq!(disorder.poll(now), None);
+    let lone = FrameCounts { frames: 60, lost: 1, runs: 1, ..none };
+    assert_eq!(disorder.poll(now + ROUND), Some((1, lone)));
 }

@@ -41,6 +41,8 @@ pub(crate) struct Judge {
     pub allowance: Allowance,
     /// Whether it may begin tests and give verdicts.
     pub is_on_duty: bool,
+    /// Whether a test of large probes would take too long to show a light loss.
+    are_large_dear: bool,
     tuning: DetectorTuning,
     tests: [Option<SequentialTest>; KINDS],
     /// The tests that a link which is out of service has yet to pass.
@@ -73,6 +75,7 @@ impl Judge {
             siblings,
             traffic: TrafficEvidence::default(),
             allowance: Allowance::default(),
+            are_large_dear: false,
             tuning,
             tests: Default::default(),
             owed: Default::default(),
@@ -262,10 +265,10 @@ impl Judge {
             && (!self.is_routine(now, size) || self.sessions.iter().any(|it| it.needs_ballast(now)))
     }
 
-    /// Ends the tests that have found nothing and that nobody waits for.
-    pub fn drop_suspicions(&mut self) {
-        for test in &mut self.tests {
-            test.take_if(|it| !it.has_lost() && it.owed_probes <= 0.0);
+    /// Ends these tests, if they have found nothing and nobody waits for them.
+    pub fn drop_suspicion(&mut self, size: Size, direction: Direction) {
+        for kind in self.kinds(size, direction).filter(|&it| !self.owed[it]) {
+            self.tests[kind].take_if(|it| !it.has_lost() && it.owed_probes <= 0.0);
         }
     }
 
@@ -375,8 +378,12 @@ impl Judge {
             }
         }
         let Some(test) = &self.tests[kind] else { return };
-        let failure = test.failure(now, rates).filter(|&it| self.may_fail(now, kind, test, it));
-        if failure.is_some() && awaits_width {
+        let failure =
+            test.failure(now, rates).or_else(|| self.failure_with_payload(now, kind, test));
+        let failure = failure.filter(|&it| self.may_fail(now, kind, test, it));
+        if failure.is_some_and(|it| self.is_belied(kind, it)) {
+            self.tests[kind].iter_mut().for_each(SequentialTest::forget_all);
+        } else if failure.is_some() && awaits_width {
             // A reflector that has decided gets no more trains, which are what settles the width.
             self.tests[kind].iter_mut().for_each(SequentialTest::forget_all);
         } else if failure.is_some() && self.awaits_small(kind, test) {
@@ -474,6 +481,9 @@ impl Judge {
         let awaits_reflector = Size::BOTH[kind / 2] == Size::Small
             && targets::lone_one(&self.sessions, test.targets())
                 .is_some_and(|it| it.cleared_at < asked_at + CLEARED_FOR);
+        // On so slow a link they could not show a light loss of large frames. Their payload will.
+        let awaits_siblings = awaits_siblings
+            || Size::BOTH[kind / 2] == Size::Full && self.are_large_dear && !is_heavy;
         now >= asked_at + wait && !(self.is_in_service() && (awaits_siblings || awaits_reflector))
     }
 

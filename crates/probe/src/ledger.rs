@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use graywire_detect::{Sample, Score};
 use graywire_transport::FrameCounts;
 
+use crate::session::Counts;
 use crate::tolerance::MANAGED_QUEUE;
 
 /// The height of a case that fails a link. On one that loses 0.1%, one loss in 50,000 opens such a
@@ -17,6 +18,10 @@ use crate::tolerance::MANAGED_QUEUE;
 pub(crate) const TO_FAIL: u32 = 7;
 /// A shorter case cannot show that its losses are steady.
 const LEAST_TICKS: u32 = 4;
+/// A case's losses are compared between ticks, which are merged until they hold so many frames or
+/// runs. In a tick of two frames, one loss would look like a queue's spell.
+const TICK_FRAMES: u32 = 128;
+const TICK_RUNS: u32 = 3;
 /// A case that has had so many runs, and is still not the link's, starts again.
 const MOST_RUNS: u32 = 250;
 
@@ -55,11 +60,11 @@ impl Ledger {
     pub fn tick(&mut self) {
         self.ticks = self.ticks.wrapping_add(1);
         self.score.tick(self.ticks, u8::MAX);
-        let earlier = std::mem::replace(&mut self.ticked, self.total);
-        let (frames, runs) = (self.total.frames - earlier.frames, self.total.runs - earlier.runs);
-        if frames > 0 {
-            self.spells =
-                (self.spells.0 + 1, self.spells.1 + (runs as f32).powi(2) / frames as f32);
+        let (frames, runs) =
+            (self.total.frames - self.ticked.frames, self.total.runs - self.ticked.runs);
+        if frames >= TICK_FRAMES || runs >= TICK_RUNS {
+            let square = (runs as f32).powi(2) / frames.max(runs) as f32;
+            (self.ticked, self.spells) = (self.total, (self.spells.0 + 1, self.spells.1 + square));
         }
         // A case that is not the link's would hide the next.
         let is_explained = self.height() >= TO_FAIL && self.is_a_queues()
@@ -82,6 +87,27 @@ impl Ledger {
     /// The open case, which has no frames if there is none.
     pub fn case(&self) -> FrameCounts {
         self.total
+    }
+
+    /// Each peer's part in the open case, unless a queue may explain that.
+    pub fn evidence(&self) -> impl Iterator<Item = (Peer, Counts)> {
+        self.losses().take(if self.is_a_queues() { 0 } else { usize::MAX })
+    }
+
+    /// The same however long its frames queued, for a test whose probes rule out a managed queue.
+    pub fn losses(&self) -> impl Iterator<Item = (Peer, Counts)> {
+        let peers = self.peers.iter().take(if self.is_bunched() { 0 } else { usize::MAX });
+        peers.map(|(&peer, it)| {
+            let runs = it.runs.min(it.lost.saturating_sub(it.late)) as f32;
+            (peer, Counts { probes: it.frames as f32, lost: runs, runs })
+        })
+    }
+
+    /// Whether it has several losses that no queue explains, with peers that had most of its frames.
+    pub fn is_shared(&self) -> bool {
+        let mut lossy = Counts::default();
+        self.evidence().filter(|it| it.1.runs > 0.0).for_each(|it| lossy += it.1);
+        lossy.runs >= 2.0 && 2.0 * lossy.probes > self.total.frames as f32
     }
 
     /// How many peers have lost frames in it.
@@ -114,15 +140,20 @@ impl Ledger {
 
     /// Whether a queue, or frames that were only out of order, may explain the case.
     fn is_a_queues(&self) -> bool {
-        let FrameCounts { lost, runs, long_runs, late, marked, queueing, .. } = self.total;
+        self.is_bunched() || self.total.queueing > MANAGED_QUEUE.saturating_mul(self.total.runs)
+    }
+
+    /// The same, whatever the delay.
+    fn is_bunched(&self) -> bool {
+        let FrameCounts { lost, runs, long_runs, late, marked, .. } = self.total;
         let by_chance = (2.0 * share(lost, self.total) + 0.1) * runs as f32;
         // Pearson's statistic, against three standard deviations over its mean.
         let (ticks, squares) = (self.spells.0 as f32, self.spells.1);
         let unevenness = squares / share(self.ticked.runs, self.ticked) - self.ticked.runs as f32;
-        long_runs as f32 > by_chance
+        // One pair may be chance, however few the runs.
+        long_runs as f32 > by_chance && (long_runs > 1 || lost > runs + 1)
             || unevenness > ticks + 3.0 * (2.0 * ticks).sqrt()
             || late.saturating_add(marked) > lost / 4
-            || queueing > MANAGED_QUEUE.saturating_mul(runs)
     }
 }
 

@@ -18,16 +18,10 @@ const TO_STAY_OUT: u32 = 3;
 /// Each loss takes back so many of the frames that a return needs. A link that loses 0.1% still gets
 /// them, and one that loses 0.5% once in a million tries.
 const FRAMES_FOR_A_LOSS: u32 = 600;
-/// A case's losses are compared between ticks, each of which must hold so many frames or runs.
-/// In a tick of two frames, one loss would look like a queue's spell.
-const TICK_FRAMES: u32 = 128;
-const TICK_RUNS: u32 = 3;
 
 #[derive(Default)]
 struct Link {
     ledgers: [Ledger; 2],
-    /// Each one's case at its last tick.
-    ticked: [FrameCounts; 2],
     damping: Damping,
     /// Since it last failed, how many frames it has carried each way, less those that losses have taken back.
     frames: [u32; 2],
@@ -36,19 +30,6 @@ struct Link {
 }
 
 impl Link {
-    fn tick(&mut self) {
-        for (ledger, ticked) in self.ledgers.iter_mut().zip(&mut self.ticked) {
-            let FrameCounts { frames, runs, .. } = ledger.case();
-            if !ledger.is_open()
-                || frames >= ticked.frames.saturating_add(TICK_FRAMES)
-                || runs >= ticked.runs.saturating_add(TICK_RUNS)
-            {
-                ledger.tick();
-                *ticked = ledger.case();
-            }
-        }
-    }
-
     /// Whether it seems to lose a third of this share, or more.
     fn loses(&self, loss_ppm: u32) -> bool {
         let cases = self.ledgers.iter().map(Ledger::case);
@@ -91,9 +72,6 @@ impl LinkJudge {
         let (Self { links, tuning, verdicts, .. }, way) = (self, way_of(direction));
         let Some(it) = links.get_mut(link) else { return };
         it.ledgers[way].add(peer, counts);
-        if !it.ledgers[way].is_open() {
-            it.ticked[way] = FrameCounts::default();
-        }
         let forfeit = counts.runs.saturating_mul(FRAMES_FOR_A_LOSS);
         it.frames[way] = it.frames[way].saturating_add(counts.frames).saturating_sub(forfeit);
         it.credited_until = it.credited_until.max(now - MOST_CREDITED_TICKS * tuning.tick);
@@ -141,7 +119,7 @@ impl LinkJudge {
     pub fn poll(&mut self, now: Time) -> Option<(usize, Option<LinkFault>)> {
         if now >= self.ticked_at + self.tuning.tick {
             self.ticked_at = now;
-            self.links.iter_mut().for_each(Link::tick);
+            self.links.iter_mut().flat_map(|it| &mut it.ledgers).for_each(Ledger::tick);
             for (link, way) in (0..self.links.len()).flat_map(|it| [(it, 0), (it, 1)]) {
                 if let Some(loss_ppm) = self.loss_ppm(link, way) {
                     let (symptom, direction) = (Symptom::Lossy, WAYS[way]);

@@ -8,7 +8,6 @@
 //! prompt trains, or two others', have lost a probe too, which a queue's never do. A job that never pauses may leave no
 //! train prompt. But it loads all of a server's links alike, so a train that is no later than theirs serves as well.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -80,7 +79,7 @@ impl Hypotheses {
     }
 
     /// A run of losses is one event, so the evidence is divided by the runs' mean length.
-    fn log_ratio(self, Counts { probes, lost, runs }: Counts) -> f32 {
+    pub fn log_ratio(self, Counts { probes, lost, runs }: Counts) -> f32 {
         let ratio = lost * (self.lossy / self.sound).ln() - probes * (self.lossy - self.sound);
         if runs > 0.0 { ratio * runs / lost } else { ratio }
     }
@@ -106,9 +105,7 @@ struct Evidence {
 pub(crate) struct SequentialTest {
     /// The index of each reflector's session, and what its trains have shown.
     targets: Vec<(usize, Evidence)>,
-    /// Those that have ever lost a probe which no delay explains.
-    prompt_losers: BTreeSet<usize>,
-    to_fail: f32,
+    pub to_fail: f32,
     /// Whether the job's own losses count toward it.
     has_credit: bool,
     /// Whether it has lost more than it was expected to, at any time.
@@ -137,7 +134,6 @@ impl SequentialTest {
         Self {
             has_credit,
             has_stood_out: false,
-            prompt_losers: BTreeSet::new(),
             to_fail: if is_first && targets.len() > 1 { TO_FAIL_FIRST } else { TO_FAIL },
             targets: targets.iter().map(|&target| (target, Default::default())).collect(),
             lost_at: Time::ZERO,
@@ -181,7 +177,6 @@ impl SequentialTest {
             it.all += counts;
             it.probe_seconds += counts.probes * delay.as_secs_f32();
             if counts.lost > 0.0 {
-                self.prompt_losers.extend((delay <= rates.prompt).then_some(target));
                 (self.lost_at, it.lost_at) = (now, now);
                 it.loss_delay = Some(it.loss_delay.map_or(delay, |least| least.min(delay)));
             }
@@ -286,14 +281,18 @@ impl SequentialTest {
         self.has_lost() && now - self.lost_at <= DECISION_STANDS
     }
 
-    /// Whether every reflector has lost a probe that no delay explains.
-    pub fn has_lost_with_all(&self, rates: Hypotheses) -> bool {
-        self.targets.iter().all(|it| it.1.loss_delay.is_some_and(|it| it <= rates.prompt))
+    /// How many reflectors have lost a probe that no delay explains.
+    pub fn prompt_losers(&self, rates: Hypotheses) -> usize {
+        let losers = self.targets.iter().filter_map(|it| it.1.loss_delay);
+        losers.filter(|&it| it <= rates.prompt).count()
     }
 
-    /// Whether most reflectors have, even if a full queue has since cast doubt on that.
-    pub fn has_lost_with_most(&self) -> bool {
-        self.prompt_losers.len() >= 2
+    /// What each reflector's trains have shown, less the losses that a delay may explain.
+    pub fn prompt_counts(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, Counts)> {
+        self.targets.iter().map(move |&(target, it)| match it.loss_delay {
+            Some(delay) if delay > rates.prompt => (target, it.prompt),
+            _ => (target, it.all),
+        })
     }
 
     /// Whether the evidence is well on the way to a verdict.

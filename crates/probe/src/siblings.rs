@@ -328,7 +328,10 @@ impl Siblings {
         *is_choked = asks & CHOKED != 0;
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
         *payload = Record::ALL.get(usize::from(rest.get_u8())).copied().unwrap_or_default();
-        if self.is_network_lossy() {
+        if self.is_network_lossy() && self.usual_loss(0) == 0.0 {
+            // What they lost was some reflector's doing, and has been forgotten with it.
+            self.lossy = Range::default();
+        } else if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }
         Some(asks & (UNSURE - 1))

@@ -10,6 +10,7 @@ use graywire_transport::FrameCounts;
 use graywire_wire::{Direction, Time};
 
 use crate::ledger::Ledger;
+use crate::session::Counts;
 use crate::signal::{Size, WAYS, covers};
 use crate::tolerance::{DEADLINE, EXCESS, ROUND, TO_PASS, TOLERATED};
 
@@ -23,7 +24,7 @@ const TO_DOUBT: u32 = 2;
 pub(crate) const PATIENCE: Duration = ROUND.saturating_mul(2);
 
 /// What has lately become of a link's payload.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd)]
 pub(crate) enum Record {
     Clean,
     #[default]
@@ -50,8 +51,6 @@ pub(crate) struct Way {
     frames: [f32; 2],
     /// The size of what was lost, and by when later frames are to make up for it.
     deferred: Option<(Size, Time)>,
-    /// The log-likelihood ratio that the link is lossy.
-    ratio: f32,
     /// The server with which a frame was last lost.
     last: u32,
     /// By how many frames the losses of large ones have yet to be outweighed.
@@ -79,7 +78,6 @@ impl Way {
             (self.probes, self.has_overflowed) = Default::default();
         }
         self.frames[0] += frames as f32;
-        self.ratio = (self.ratio - frames as f32 * EXCESS).max(0.0);
         self.large = self.large.saturating_sub(frames.into());
         self.clean = if lost > late { 0 } else { self.clean + u64::from(frames) };
         if lost <= late {
@@ -91,13 +89,8 @@ impl Way {
         !may_wait && !is_overflow
     }
 
-    /// Only a lone loss adds to the ratio, since a full queue drops runs. Nor do two in a row with
-    /// one server, whose own link would explain them.
     fn note_loss(&mut self, server: u32, frames: u32, size: Size) {
         let is_elsewhere = std::mem::replace(&mut self.last, server) != server;
-        if frames == 1 && (is_elsewhere || self.ratio == 0.0) {
-            self.ratio = (self.ratio + (1.0 + EXCESS / TOLERATED).ln()).min(2.0 * MOST);
-        }
         if size == Size::Full {
             self.is_spread = self.large > 0 && (self.is_spread || is_elsewhere);
             self.large += u64::from(frames.min(4)) * FRAMES_PER_LOSS;
@@ -108,15 +101,21 @@ impl Way {
     /// Learns that a test of this `size` has passed, and whether it `has_lost` probes. Small ones
     /// that lost none say nothing of payload.
     pub fn note_pass(&mut self, size: Size, has_lost: bool) {
-        self.ratio = 0.0;
         if size == Size::Full || has_lost {
             self.ledger = Ledger::default();
         }
     }
 
-    /// What a test may take as shown already.
+    /// What a test may take as shown already. One server's losses count as one, since its own link
+    /// would explain them.
     pub fn credit(&self) -> f32 {
-        self.ratio.min(MOST)
+        let (mut all, mut most) = (Counts::default(), 0.0_f32);
+        for (_, counts) in self.ledger.losses() {
+            all += counts;
+            most = most.max(counts.runs);
+        }
+        let losses = all.runs - (most - 1.0).max(0.0);
+        (losses * (1.0 + EXCESS / TOLERATED).ln() - all.probes * EXCESS).clamp(0.0, MOST)
     }
 }
 
@@ -154,8 +153,8 @@ impl TrafficEvidence {
     pub fn record(&self) -> Record {
         match (self.doubted_at, self.has_passed) {
             (Some(_), _) => Record::Losing,
-            (None, true) => Record::Clean,
-            (None, false) => Record::Unknown,
+            (None, true) if !self.ways.iter().any(|it| it.ledger.is_shared()) => Record::Clean,
+            (None, _) => Record::Unknown,
         }
     }
 
@@ -169,8 +168,10 @@ impl TrafficEvidence {
         self.ways.iter().any(|it| it.large > 6 * FRAMES_PER_LOSS && it.is_spread)
     }
 
-    /// Whether the ratio has shown all that it may.
-    pub fn is_alarming(&self, direction: Direction) -> bool {
-        direction != Direction::Both && self.ways(direction).any(|it| it.ratio >= MOST)
+    /// Whether several servers share in a case that no queue explains, and that has this `height`.
+    pub fn is_alarming(&self, direction: Direction, height: u32) -> bool {
+        let is_shared = |it: &Ledger| it.evidence().filter(|it| it.1.runs > 0.0).count() > 1;
+        direction != Direction::Both
+            && self.ways(direction).any(|it| it.ledger.height() >= height && is_shared(&it.ledger))
     }
 }

@@ -141,8 +141,8 @@ fn queues_of_under_three_packets_seldom_take_a_link_out() {
 #[test]
 #[should_panic(expected = "a healthy link was left")]
 fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
-    for seed in 115..715 {
-        let verdicts = verdicts_beside_shallow_queues(seed, 4000, 2);
+    for seed in 5..105 {
+        let verdicts = verdicts_beside_shallow_queues(seed, 3000, 2);
         assert_eq!(verdicts, [], "a healthy link was left on seed {seed}");
     }
 }

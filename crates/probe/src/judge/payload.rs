@@ -1,11 +1,14 @@
 //! The verdicts for which payload gives the evidence, and probes only bear it out.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use graywire_detect::Finding;
 use graywire_wire::{Symptom, Time};
 
 use super::{FALSE_ALARM_MEMORY, Judge};
 use crate::ledger::TO_FAIL;
 use crate::sequential_test::SequentialTest;
+use crate::session::Counts;
 use crate::siblings::HEAVY_LOSS;
 use crate::signal::Size;
 use crate::targets::TARGETS;
@@ -14,8 +17,12 @@ use crate::traffic::Record;
 /// Where marks tell a queue's drops, only chance can mislead. A case of this height, with the worst
 /// peer's losses and the probes' on top, then weighs as much as a test of probes alone.
 const TO_FAIL_AMID_MARKS: u32 = 5;
-/// The least share that a job loses to such a queue.
-const STEADY_OVERFLOW: f32 = 0.012;
+/// Probes soon show a heavier loss by themselves, so payload need not be trusted for it.
+const LIGHT: f32 = 0.012;
+/// A case begins with a loss, which is thus no evidence. This is about what one weighs.
+const OVERSHOOT_OF_A_CASE: f32 = 1.5;
+/// From about this loss on, the transport cuts its frames, which then get through.
+const CUTTING_LOSS: f32 = 0.3;
 /// So many large probes would have shown a full queue, or a link that loses most large frames.
 const LARGE_PROBES: f32 = 24.0;
 /// Small probes have been spared once they should have lost so many.
@@ -25,6 +32,7 @@ impl Judge {
     /// Acts on a round's payload. Where large probes are `dear` they could show little more than it
     /// does, so they look only for a heavy loss.
     pub fn review_payload(&mut self, now: Time, are_dear: bool) {
+        self.are_large_dear = are_dear;
         let has_overflowed = self.sessions.iter().any(|it| it.has_overflowed(now));
         let queues_mark = self.sessions.iter().all(|it| it.queues_mark);
         let height = if queues_mark { TO_FAIL_AMID_MARKS } else { TO_FAIL };
@@ -58,31 +66,76 @@ impl Judge {
         }
     }
 
+    /// If the probes of this `kind` and the payload have shown enough between them, the share that the
+    /// link loses in millionths. Each server's frames are one witness, whichever they were.
+    pub(super) fn failure_with_payload(
+        &self,
+        now: Time,
+        kind: usize,
+        test: &SequentialTest,
+    ) -> Option<u32> {
+        let (payload, rates) = (&self.traffic.ways[kind % 2], self.hypotheses(kind));
+        let mut servers = BTreeMap::from_iter(payload.ledger.evidence());
+        // The other links send too few large probes to be a control, so their payload must be one.
+        let control = [Record::Unknown, Record::Clean][kind / 2];
+        let is_clear = self.is_in_service()
+            && !self.has_loopback()
+            && !rates.expects_loss
+            && !payload.has_overflowed
+            && !self.sessions.iter().any(|it| it.has_overflowed(now))
+            && self.siblings.usual_payload() <= control
+            && servers.values().any(|it| it.runs > 0.0)
+            && test.prompt_losers(rates) >= 2;
+        let (mut all, mut reflectors) = (Counts::default(), BTreeSet::new());
+        for (target, counts) in test.prompt_counts(rates).filter(|_| is_clear) {
+            let server = self.sessions[target].server.into();
+            *servers.entry(server).or_default() += counts;
+            reflectors.insert(server);
+        }
+        servers.values().for_each(|&it| all += it);
+        let (sum, most) = (servers.values().map(|&it| rates.log_ratio(it)))
+            .fold((0.0, f32::MIN), |(sum, most), it| (sum + it, most.max(it)));
+        // A faulty uplink or leaf spares some reflector.
+        let has_lost = |it: Counts| it.runs >= 2.0 || it.runs > 0.0 && rates.log_ratio(it) > -1.0;
+        let has_failed = reflectors.len() == TARGETS
+            && reflectors.iter().all(|it| has_lost(servers[it]))
+            && sum >= test.to_fail + OVERSHOOT_OF_A_CASE
+            && sum - most >= test.to_fail / 2.0
+            && all.lost < LIGHT * all.probes;
+        has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
+    }
+
+    /// Whether payload would have shown a loss of large probes that is this heavy, and has not. Their
+    /// trains have then overflowed a short queue by themselves.
+    pub(super) fn is_belied(&self, kind: usize, loss_ppm: u32) -> bool {
+        let share = loss_ppm as f32 / 1e6;
+        Size::BOTH[kind / 2] == Size::Full
+            && self.is_in_service()
+            && self
+                .sessions
+                .iter()
+                .all(|it| !it.queues_mark && !it.loses_all_large() && !it.is_cut())
+            && (HEAVY_LOSS..CUTTING_LOSS).contains(&share)
+            && self.traffic.ways[kind % 2].clean as f32 * share > 2.0 * SPARED_LOSSES
+    }
+
     /// The kind of test that bears out a loss of payload on this `way`, if no queue may explain it.
     /// `small` is the kind that tries that way with small probes.
     fn borne_out(&self, [way, small]: [usize; 2], loss_ppm: u32, are_dear: bool) -> Option<usize> {
         let (payload, rates) = (&self.traffic.ways[way], self.hypotheses(small));
         let is_late = self.siblings.own_delay() > rates.prompt;
-        if is_late || rates.expects_loss {
+        if payload.has_overflowed || is_late || rates.expects_loss {
             return None;
         }
-        // A queue that payload overflows steadily and singly is a very short one, and drops far more.
-        // So a light loss with several servers stands, even if probes have overflowed a queue.
-        let share = loss_ppm as f32 / 1e6;
-        let is_plain = share < STEADY_OVERFLOW && payload.ledger.losers() >= TARGETS;
-        if payload.has_overflowed && !is_plain {
-            return None;
-        }
+        let (share, is_wide) = (loss_ppm as f32 / 1e6, payload.ledger.losers() >= TARGETS);
         let bears_out = |it: &SequentialTest| {
-            is_plain && it.has_lost_with_most()
-                || !payload.has_overflowed
-                    && it.has_lost_with_all(rates)
-                    && (self.has_loopback() || it.targets().count() > 1)
+            let (losers, targets) = (it.prompt_losers(rates), it.targets().count());
+            is_wide && share < LIGHT && losers >= 2
+                || losers == targets && (self.has_loopback() || targets > 1)
         };
         // A short queue that counts bytes spares small probes too, but soon drops a crowd. And a slow
         // link's case takes so long that faulty peers have been left by then.
-        let is_by_size = are_dear
-            && !payload.has_overflowed
+        let is_by_size = (are_dear || is_wide && share < LIGHT)
             && payload.probes[Size::Small as usize] * share >= SPARED_LOSSES
             && payload.probes[Size::Full as usize] >= LARGE_PROBES
             && share < HEAVY_LOSS

@@ -90,7 +90,7 @@ impl Prober {
     pub fn set_duty(&mut self, now: Time, is_on_duty: bool) {
         let was_on_duty = std::mem::replace(&mut self.judge.is_on_duty, is_on_duty);
         if was_on_duty && !is_on_duty {
-            self.judge.drop_suspicions();
+            Size::BOTH.into_iter().for_each(|it| self.judge.drop_suspicion(it, Direction::Both));
         } else if is_on_duty && !was_on_duty {
             self.judge.siblings.repeat();
             self.resume_rounds(now);

@@ -26,7 +26,11 @@ impl Prober {
         if sent > 0 {
             self.note_work(now);
         }
-        self.activity.note_backlog(now, transport.is_drained());
+        // A peer that is paused or slow to call holds up payload too, but then none is acknowledged.
+        let is_moving = self.acknowledged_at.is_some_and(|at| now - at < ROUND);
+        let has_backlog = transport.backlog_bytes() > 0
+            || !transport.is_drained() && transport.has_standing_queue();
+        self.activity.note_backlog(now, has_backlog, is_moving);
         let is_due = now >= self.judge.traffic.ticked_at + ROUND;
         while (is_due || transport.tally().has_losses())
             && let Some(path) = transport.tally().poll()
@@ -80,10 +84,20 @@ impl Prober {
             Direction::Up => counts.queueing > MANAGED_QUEUE.saturating_mul(counts.runs),
             _ => self.silences[Scope::Everybody as usize].queueing(now) > MANAGED_QUEUE,
         };
-        if counts.runs > counts.long_runs && self.judge.siblings.usual_payload() != Record::Losing {
-            self.judge.allowance.note_payload_loss(now);
+        let way = &mut self.judge.traffic.ways[way_of(direction)];
+        let was_open = way.ledger.is_open();
+        let is_in_doubt = way.add(now, server, counts, size, has_queued);
+        if was_open && !way.ledger.is_open() && self.config.rate.is_none() {
+            self.judge.drop_suspicion(Size::Full, direction);
         }
-        if self.judge.traffic.ways[way_of(direction)].add(now, server, counts, size, has_queued) {
+        let control = self.judge.siblings.usual_payload();
+        if counts.runs > counts.long_runs && control != Record::Losing {
+            self.judge.allowance.note_payload_loss(now);
+            if control == Record::Clean && self.judge.traffic.is_alarming(direction, 2) {
+                Size::BOTH.into_iter().for_each(|it| self.judge.allowance.note_evidence(now, it));
+            }
+        }
+        if is_in_doubt {
             self.doubt(now, size, direction);
         } else if counts.lost > 0 {
             self.resume_rounds(now + PATIENCE);
@@ -107,32 +121,26 @@ impl Prober {
 
     /// Opens the tests that a loss of payload of this `size` calls for.
     fn doubt(&mut self, now: Time, size: Size, direction: Direction) {
-        // Background probes are small, so the ration goes first to what only this can find.
-        let is_large = size == Size::Full;
-        let is_cheap = self.budget.has_cheap_large();
+        // Background probes are small, so the ration goes first to what only large ones can find.
         // On a link of known rate they wait for a pause, in which several reflectors need them all.
-        let is_slow_to_test = self.config.rate.is_some() && !self.judge.has_loopback();
-        if self.judge.traffic.loses_large(direction)
-            || is_large && (is_cheap || is_slow_to_test) && !self.judge.is_routine(now, size)
-        {
+        let (judge, is_large) = (&self.judge, size == Size::Full);
+        let way = &judge.traffic.ways[way_of(direction)];
+        let is_spared = match self.config.rate {
+            Some(_) => judge.is_routine(now, Size::Small),
+            None => way.probes[Size::Small as usize] * EXCESS >= TO_PASS / 2.0,
+        };
+        let is_worth_large = match self.config.rate {
+            Some(_) => !judge.has_loopback() && !judge.is_routine(now, size),
+            None => way.ledger.is_shared() && (is_spared || !self.budget.has_dear_large()),
+        };
+        if judge.traffic.loses_large(direction) || is_large && is_worth_large {
             self.suspect(now, Size::Full, direction);
         }
-        // A test of small probes goes first, so one after another would keep the large ones
-        // waiting.
-        let small_probes = self.judge.traffic.ways[way_of(direction)].probes[Size::Small as usize];
-        let is_spared = self.config.rate.is_some() && small_probes * EXCESS >= TO_PASS;
-        if !(is_large
-            && (is_cheap || is_slow_to_test || is_spared)
-            && self.is_testing_large(now, direction))
-        {
+        // A test of small probes goes first, so one after another would keep the large ones waiting.
+        let tries_large = self.judge.focus(Size::Full).is_some_and(|it| covers(it, direction));
+        if !(is_large && is_spared && tries_large) {
             self.suspect(now, Size::Small, direction);
         }
-    }
-
-    /// Whether small probes have just passed, and large ones are being tried in this `direction`.
-    fn is_testing_large(&self, now: Time, direction: Direction) -> bool {
-        self.judge.is_routine(now, Size::Small)
-            && self.judge.focus(Size::Full).is_some_and(|it| covers(it, direction))
     }
 
     /// Learns of payload that has crossed the link in no frame, as RDMA's does. So many of its `packets`
