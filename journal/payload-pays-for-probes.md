@@ -31,12 +31,13 @@ To be in time there would take nine probes and nine echoes for each frame of pay
 |---|--:|--:|--:|
 | `fef99e94`, on a machine at a load of 80 | 2.17 | 10.6 | 2.05 |
 | The allowance alone, likewise | 1.28 | 11.9 | Not compared |
-| `7563a64e`: and no test for a change of duty, and the evidence of a backlog. On 16 cores of its own | **1.13** | **1.57** | **1.09** |
+| `7563a64e`: and no test for a change of duty, and the evidence of a backlog. On 16 cores of its own | 1.13 | 1.57 | 1.09 |
+| `3da5b65a`, which wants stricter evidence before it holds small probes back. Likewise | **1.15** | **3.15** | **1.19** |
 | Detection off | 1.04 | 1 | 1 |
 
 **What failed.** The first form held back the background probes of any payload that was held up. At 40 Mbit/s, 11 simulated onsets of 36 were then late, where 4 may be. Hence the 1,600.
 `7563a64e` also took 20 ms of any undelivered payload for evidence, or a delay of 4 ms on all links. On 31 servers whose links had 85 frames a second, and were not the limit, 5 onsets of 24 then stayed for over 2 s.
-That this was the cause is an inference. The table's third row has that looser evidence, and neither it nor those servers were run again with the stricter.
+That this was the cause is an inference. Those servers were not run again. The stricter evidence costs the table's last build twice the packets.
 
 ## Why the rig was late
 
