@@ -2058,7 +2058,7 @@ These changes had no entry:
 
 ## The plugin's tests
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94)
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2068,7 +2068,7 @@ Not yet read by another.
 
 ## Leases
 
-Not yet read by another. Leases and the `Reader` message are deleted, since only the simulator and the tests still used them.
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94) Leases and the `Reader` message are deleted, since only the simulator and the tests still used them.
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2080,7 +2080,7 @@ Not yet read by another. Leases and the `Reader` message are deleted, since only
 ## Short calls
 ## With slow servers
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94)
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2089,7 +2089,7 @@ Not yet read by another.
 
 ## The agent's tests
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94)
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2100,11 +2100,11 @@ Not yet read by another.
 | `python/tests/test_fabric.py` | nftables lost the frames | An eBPF program loses the same shares | [The old wire charged agents for each other](leaves-and-spines.md#the-wire) |
 | `known_issue_among_those_a_drained_cable_keeps_its_payload` | The drain succeeded, and the cable was expected to keep its payload | `among_those_a_cable_that_the_routing_table_still_needs_is_not_drained`: it must be refused | [OF5](bugs/OF5-a-drained-cable-carries-all-the-payload.md). The cable is no longer called free, but its payload still cannot be moved |
 | `known_issue_a_drain_in_a_container_does_not_see_the_hosts_job` | Expected to fail | It must pass, and the other cable must be free | [OE6](bugs/OE6-drain-misses-a-job-on-a-subinterface.md) |
-| The judge's count of false reroutes | Any smaller share counted, unless a fault of that server explained it | A plan that spares a server as slow does not count if a tenant or a pause struck most of its links or ranks, and those of at most a quarter of the servers, rounded up. That last condition came from the reading, and the mended form is unread. It still counts otherwise | [Such a server is slow](slow-links.md#slow-servers), and no link is left. P4 now says so. `a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy` has both sides |
+| The judge's count of false reroutes | Any smaller share counted, unless a fault of that server explained it | A plan that spares a server as slow does not count if a tenant or a pause struck most of its links or ranks, and those of at most a quarter of the servers, rounded up. That last condition came from the reading. It still counts otherwise | [Such a server is slow](slow-links.md#slow-servers), and no link is left. P4 now says so. `a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy` has both sides |
 
 ## With carried calls that vote after their results
 
-Not yet read by another. [The old commit is back](carried-calls.md#the-promise-comes-back), which undoes most of [the changes for carried calls](#with-carried-calls).
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94) [The old commit is back](carried-calls.md#the-promise-comes-back), which undoes most of [the changes for carried calls](#with-carried-calls).
 
 | Test | Change | Why |
 |---|---|---|
@@ -2120,7 +2120,7 @@ Not yet read by another. [The old commit is back](carried-calls.md#the-promise-c
 
 ## The hosts' allowance for probes
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-fef99e94)
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2130,3 +2130,25 @@ Not yet read by another.
 | `time_to_a_verdict`, in `7563a64e` | For 0.5% of large frames, a median and a worst of 145 and 171 ms where queues mark, and 56 and 90 in direct mode | 131 and 171; 55 and **99** | It is a snapshot |
 | The same, later | Those; 5% up, 40 and 40 where queues mark, and 31 and 88 in direct mode; 0.5% up there, 23 and 34 | 131 and **194**; 51 and **112**; 40 and **41**; 31 and 51; 19 and 31 | Likewise. The bold ones are later than before, and within the 200 ms |
 | `exactly_these_seeds_miss_the_200_ms` | Seeds 121, 301 and 751 | 121 and 301 | 751 no longer misses. Its job may only end sooner, which was not traced |
+
+## The second reading of the changes since fef99e94
+
+Someone who made none of these changes read every hunk that removes or alters a line of a test, the judge or a campaign, up to `3da5b65a`, and the user documents' differences. They also compared the lists of tests' names: 18 are gone, and all are accounted for above.
+Wholly new tests were mostly not read, nor was the fabric's new wire beyond its interface, and no test was run with its fix taken out.
+
+| Change | Ruling |
+|---|---|
+| The judge's excuse for sparing a slow server, and P4's sentence | **Looser, and a narrower promise.** At first a tenant on every link excused any server. `e48fbff3` mended that, and its form was read. A server that a tenant has struck may still be spared at no count. On real processes [one that nothing struck is spared too](checks.md#a-healthy-server-is-spared) |
+| `time_to_a_verdict` | **Looser.** The worst for 0.5% of large frames went from 171 to 194 ms, and from 90 to 112 in direct mode. One other figure is 1 ms later, and five are sooner |
+| Hosts alone on a path that the job fills with under 1,600 frames a second | **A narrower P3.** Limit 7 gave the 200 ms from 10 Mbit/s, which is 830 frames a second. The README and the changelog say so |
+| A sick switch with under one core to 8 ports, and the kernel's lock on networks | New limits in words. They replace "often left late", so less is excused than before |
+| An idle link's probes | **A higher cost:** up to 130 Mbit/s, from 13. The changelog says so |
+| "One RDMA write, with no system call" | **The claim is withdrawn,** in `4a9a61e5` |
+| `exactly_these_seeds_miss_the_200_ms` | Looser from `2c125362`, which allowed seed 751 after it failed. It now has the old two seeds, and names their links: stricter. Nobody traced why 751 passes |
+| Simulated scenarios, whose first call is planned | **Still looser,** as the last reading found. They do not run the default path for that call |
+| Small calls' job tests, fuzzers and doctored runs | Stricter. `outcome/` and `tests/model` are again those of `9fe4f9d0`. The counts of hops rose with the design, from 3 to 5 and from 6 to 10 |
+| Leases: the campaign's late reads, the planted bug, the fuzzer's reads | They went with what they tested. But offers remain for GPUs, and one job test with no failure is all that the engine's tests and the fuzzer now have of a read in place |
+| The agent's tests | As strict or stricter. `test_fabric.py` is now skipped without libbpf's headers, which CI requires |
+| `an_agents_verdict_is_obeyed_while_it_is_repeated`, `ring.c`, `test_arena.py`, `test_run_sizes.py`, `virtual_run.py`, the planner's digest | As strict |
+| The three expected failures that became tests (NC9, OE6, OF5) | Stricter. OF5's asks for a refusal, where it had asked that the payload move |
+| The three expected failures that search more seeds, one with a shorter queue | They hold no promise. No test holds the gains that made them need that |

@@ -997,3 +997,101 @@ So carried calls fenced no healthy rank for a lone fault. **Hosts alone still mi
 
 **Not run:** anything after `4cbba83b`, such as `2c620ce2`, which changes plans and windows back; NCCL's plugin, RDMA and a GPU; the checkpoints in memory; `train`'s trials; `trees-*`; agents' and switches' times; the 15%; the whole check on any build, or `4cbba83b` on idle cores.
 No trial sets out to lose most deciders while small calls wait, which is where limit 3 has widened, and none reads the log for D337.
+
+## After the vote's return, slow servers and the plugin
+
+Someone who wrote none of the code checked release builds as the changes landed, and then `3da5b65a`.
+**No run showed a wrong result, a split outcome, a spoilt buffer, a lost message or save, or a hang. The check did not pass.** It found three bugs, of which two are mended.
+
+The check gained [trials of NCCL's plugin and of saves in a job that changes its size](../audit/check/README.md#nccls-plugin), and one rule about spared servers. [`apart.py`](../audit/apart.py) and [`bad_numbers.py`](../audit/bad_numbers.py) are new.
+No fault, limit or rule of an older trial changed, and neither did `known.py`.
+
+### The bugs
+
+| Found on | What happened | Now |
+|---|---|---|
+| `ae40408b` | An overflow in DDP's first step counted as lasting for good, and its rank was named for another's later NaN | Mended in `0852e19c`. All seven cases hold |
+| `5de63e72` | A host that came back to a smaller job stopped the whole run for 30 s, twice in two tries | Mended in `0852e19c`. None in 40 later restarts |
+| `3da5b65a` | A healthy server is spared | **Open** |
+
+#### A healthy server is spared
+
+In `direct-congestion` and `agent-congestion`, four servers have two links of 100 Mbit/s each, and tenants crowd two of the eight for 16 s. The planner then gives 40% to a server **that no tenant touches.**
+
+| Cores | Runs | With such a plan |
+|---|--:|--:|
+| Quiet | 11 | 5 |
+| Busy | 1 | 1 |
+| Quiet, in `direct-shallow` | 4 | 0 |
+
+It came 6 to 15 s after the tenants began. The median call then took 0.84 to 1.17 times as long as before it. No link was left, so the older rule for B4 does not see it, but the project's own judge would count it as a false reroute.
+On busy cores it also happened once with no tenant, just after another server's link had died. The cause was not traced.
+
+### On `3da5b65a`
+
+Seeds 90101, 90202 and 90303 each ran other trials of every redesign: 65 runs of 60 trials, with 1,755 faults, on sixteen cores. **The first seed shared those with a whole CI,** and a sentinel was kept waiting for 6 to 62% of each trial.
+For the other two that was at most 3%, but for three trials of 16 ranks or more, which had 7 to 32%.
+
+| Promise | Judged | New findings |
+|---|--:|--:|
+| B1: the exact result | 358,701 | 0 |
+| B2: one outcome | 68,628 | 0 |
+| D11: buffers intact after an error | 38,581 | 0 |
+| D26: no late write | 352,993 | 0 |
+| D22: messages whole, once and in order | 12,782 | 0 |
+| D68: the plugin's messages, 96 GB in all | 547,078 | 0 |
+| D99: no write to a buffer that the plugin has given back | 485,687 | 0 |
+| D351: a load is whole, and of the last save | 181 | 0 |
+| D350: two jobs never run at once | 49 | 0 |
+| D66: `train`'s weights after a step | 4,336 | 0 |
+| B9: the job goes on | 807 | 0 |
+| D15: no needless failure | 39,125 | 0 |
+| B4: no healthy link is left | 16 | 0 |
+| D21: the error names the struck rank, or at least one that was struck | 11,033 | **176** |
+| D12: no needless fence | 1,666 | **8** |
+| D13: the deadline | 432,938 | **6** |
+| B3: hosts alone leave a link in 200 ms | 60 | **5**, and 12 of A9 |
+| D77: no step is asked for without a cause | 4,187 | **3** |
+| D41: a mended link returns | 102 | **1** |
+
+That is 199 new findings, where the last check had 71. Each call on each rank counts, so they come from about 20 events. 184 are from the seed that had busy cores, and 15 from the other two. The last check's 67 needless failures in `post-chaos` did not come back, in two runs.
+
+| Findings | Trial | What the record shows |
+|--:|---|---|
+| 174 | `carried-four`, busy | In four pauses the error blamed a wait for a core, and not the paused rank. The same seed had none on quiet cores |
+| 8 | `direct-chaos`, busy | One host lost power, and the first was cut off 0.4 s later. Those are two of three deciders, which fits X1406 |
+| 1 | `workers-default`, busy | A rank that was itself paused returned 283 ms late. The same seed had none on quiet cores |
+| 1 | `agent-onsets`, busy | A dead link came back just after the 8 s that are allowed |
+| 5 | `direct-onsets` | 0.5% was left after 217 to 471 ms: three idle links, and two beyond what A9 may take |
+| 5 | `workers-unruly` | Impatient waits returned 13 to 46 ms late. `9fe4f9d0` had two with that seed |
+| 3 | `views-groups` | As last time, when it fitted CK3. They were not read again |
+| 2 | `lent-lone` | A NIC at 10 Mbit/s was not named, which limit 6 allows. `9fe4f9d0` had one with that seed |
+
+95 of 96 planted lies were caught. The one that was missed makes exits late, in a record of the busy seed, where stalls probably made that only unsure.
+
+| Onsets on quiet cores, mostly of 0.5% | Over 200 ms |
+|---|--:|
+| Switches | 0 of 17 |
+| Agents. Half of these were on `a76e10a7`, beside 3 of 22 with the agents of `ae40408b` | 3 of 44 |
+| Hosts alone, in a step of `direct-onsets` | 8 of 22 |
+| The same, idle | 3 of 6 |
+| The same, in a job that never pauses | 4 of 10 |
+
+Some of those are from 18 more runs on quiet cores, which are not in the tables above. With one link of eight out, by hosts, steps took 1.03 times as long. The switches' three ratios were unsure.
+
+| Program | What ran | Result |
+|---|---|---|
+| `apart.py` | 36 engines and 36 members of a reconfigured group were killed or paused | No sum was wrong or split, and all 4,320 of the trainer's own calls were good |
+| `hard_sums.py` | Two servers of four, six of one, and small calls on three of two | 1.5 million distinct elements were right |
+| `models.py --faults` | 16 programs, of which Gloo refused one, and 27 steps that ran again | Every gradient had Gloo's bits |
+
+### On the earlier builds
+
+Those runs had loads of 110 to 290 on 32 cores. About 345,000 of the plugin's messages, 90,000 results and 260 loads were right. Starved cores gave 1,212 errors with the wrong name, 7 other needless failures or fences, and a few late calls and restarts.
+96 fences in `carried-two` came when both servers' deciders were struck within one call. Two elastic jobs were not whole within 60 s, while a new launcher was starting, and the same seed held later.
+
+**The plugin shares full links unevenly.** With some rails out, one connection's message of 1 MiB waited 3 to 6 s, while others to the same peer moved 8 MB. With no fault the longest wait was 1.9 s. That broke the new rule on a request's deadline 14 times on busy cores, and not on `3da5b65a`.
+One stream failed because the check's own listener gave up on a starved sender. That client now waits until its peer has gone.
+
+**Not run:** 113 of the check's 173 trials on `3da5b65a`, among them `trees-*`, `script-*`, most shrinks and most stores that forget. The released NCCL, RDMA and so the plugin's early grants, a GPU, and the kernels for AVX2. The plugin's time to a verdict.
+Uplinks, spines and FRR. A server that really is slow. A backup restored over a save's folder (CM3), whose fix was only read. More than one machine.
