@@ -3,8 +3,6 @@
 //!
 //! Only that share can be planned in parts, offer its input to local peers, or gather its result as it comes.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use graywire_multipath::Class;
 use graywire_plan::{Collective, Cursor, Member, Planner, Shape, Task};
@@ -15,7 +13,6 @@ use crate::buffers::DeviceMemory;
 use crate::compute::{Finished, fill};
 use crate::dataflow::{Bandwidths, Dataflow, ResultBuffer, Run, ShareProgress, Terms};
 use crate::garbage::Garbage;
-use crate::laggards::{Laggards, Reporter};
 use crate::links::Budget;
 use crate::loan::{Loan, Pieces};
 use crate::message::{DataKind, Label, encode};
@@ -64,22 +61,13 @@ pub struct Dealer {
     dataflow: Dataflow,
     draft: Option<Box<Draft>>,
     wants_replan_in: u64,
-    reporter: Reporter,
-    laggards: Laggards,
 }
 
 impl Dealer {
     /// One that has had no call.
     pub fn new(resources: Resources) -> Self {
         let dataflow = Dataflow::new(&resources.network);
-        Self {
-            resources,
-            dataflow,
-            draft: None,
-            wants_replan_in: 0,
-            reporter: Reporter::default(),
-            laggards: Laggards::default(),
-        }
+        Self { resources, dataflow, draft: None, wants_replan_in: 0 }
     }
 
     /// Has a new dealer number its calls from `first`.
@@ -129,11 +117,6 @@ impl Dealer {
         self.wants_replan_in
     }
 
-    /// At member 0, the servers that are far slower than the rest, in ascending order.
-    pub fn slow_servers(&self) -> impl Iterator<Item = u32> {
-        self.laggards.spared()
-    }
-
     /// How many pieces of a call's result are still to come to this thread from other members.
     pub fn awaited_pieces(&self, number: u64) -> usize {
         self.dataflow.get(number).map_or(0, Run::awaited_pieces)
@@ -147,9 +130,6 @@ impl Dealer {
         context: &mut Context<'_>,
     ) {
         match kind {
-            DataKind::DeliveryTime(micros) => {
-                self.laggards.handle_report(from, Duration::from_micros(micros.into()))
-            }
             DataKind::MissesLink { number } => {
                 self.wants_replan_in = self.wants_replan_in.max(number)
             }
@@ -167,9 +147,6 @@ impl Dealer {
 
     /// Runs this thread's shares until none can go on or the budget is spent.
     pub fn work(&mut self, budget: &mut Budget, context: &mut Context<'_>) {
-        if let Some(time) = budget.delivery_time.filter(|_| self.dataflow.has_long_call()) {
-            self.compare_servers(time, context);
-        }
         self.dataflow.work(budget, context);
     }
 
@@ -249,15 +226,6 @@ impl Dealer {
         self.dataflow.suit(bandwidths);
         self.dataflow.add(number, run);
         Some(shares)
-    }
-
-    fn compare_servers(&mut self, time: Duration, context: &mut Context<'_>) {
-        let (now, me, layout) = (context.now, context.members.me, &context.members.layout);
-        if me == 0 {
-            self.laggards.review(now, time, layout);
-        } else if self.reporter.is_due(now, time, me, layout) {
-            context.say(0, DataKind::DeliveryTime(time.as_micros().try_into().unwrap_or(u32::MAX)));
-        }
     }
 
     /// Makes the run of the engine's own share, from the first part of its plan.

@@ -28,7 +28,6 @@ mod dealer;
 mod demand;
 mod dispatch;
 mod garbage;
-mod laggards;
 mod links;
 mod loan;
 mod lookout;

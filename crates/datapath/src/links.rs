@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_multipath::{Board, Carrier, Detour, Multipath, MultipathConfig};
+use graywire_multipath::{Board, Carrier, Multipath, MultipathConfig};
 use graywire_nic::{FrameCarrier, Monitoring, RailCarrier, Reachability, Watch};
 use graywire_sum::Packing;
 use graywire_topology::{EndpointId, NicId};
@@ -13,7 +13,6 @@ use graywire_wire::{Rank, Time};
 use crate::compute::Processor;
 use crate::config::{CarrierKind, Config, Detection, Uplinks};
 use crate::counters::NicCounters;
-use crate::laggards::LEAST_TIME;
 use crate::message::{Header, Message, Words};
 use crate::names::GroupId;
 use crate::neighbours::Neighbours;
@@ -23,9 +22,6 @@ use crate::strain::Strain;
 /// Most of the work of a rank that shares its server is for neighbours. Its turns are so many times
 /// as long, or each would pay the sockets' system calls for a single piece.
 const SHARED_TURN_FACTOR: usize = 4;
-
-/// The delivery time is sampled once for so many bytes.
-const SAMPLE_BYTES: usize = 256 << 10;
 
 /// How much may be done in one turn.
 pub struct Budget {
@@ -39,8 +35,6 @@ pub struct Budget {
     pub has_fast_links: bool,
     /// Whether this server has lost a link, and those that are left are full.
     pub misses_link: bool,
-    /// How long pieces have lately taken to the median peer, if a plan may spare a slow server.
-    pub delivery_time: Option<Duration>,
 }
 
 /// One thread's way to the same thread of every other rank.
@@ -53,8 +47,6 @@ pub struct Links {
     /// Each carrier's.
     nics: Box<[NicId]>,
     strain: Strain,
-    /// A moving average, and the bytes that have been sent since its last sample.
-    delivery_time: (Duration, usize),
 }
 
 impl Config {
@@ -151,14 +143,7 @@ impl Links {
     fn over(multipath: Multipath<Box<dyn RailCarrier>>, config: &Config, are_proven: bool) -> Self {
         let Config { rank, ref map, .. } = *config;
         let nics = map.endpoints_of(rank).iter().map(|&it| map.nic_of(it)).collect();
-        Self {
-            rank,
-            multipath,
-            are_proven,
-            nics,
-            strain: Strain::default(),
-            delivery_time: Default::default(),
-        }
+        Self { rank, multipath, are_proven, nics, strain: Strain::default() }
     }
 
     /// An output whose sums and copies the processor does, in `heap`. All the carriers then use the
@@ -189,11 +174,8 @@ impl Links {
         let has_fast_links = are_fast || !config.network.has_wires;
         let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
-        // An emulated link's rate is declared, and its switch says when it falls short.
-        let may_spare = sizes.processor_bound && config.policy.detour == Detour::Spread;
         Budget {
             has_fast_links,
-            delivery_time: may_spare.then_some(self.delivery_time.0),
             misses_link: self.strain.is_lasting()
                 && self.nics.iter().any(|&nic| !health.is_in_service(nic)),
             work_bytes: factor * sizes.turn_bytes,
@@ -247,14 +229,6 @@ impl Links {
     pub fn send(&mut self, now: Time, output: &mut Output) {
         if let bytes @ 1.. = std::mem::take(&mut output.fed_bytes) {
             self.strain.note(bytes, self.is_link_bound());
-            let (time, unsampled_bytes) = &mut self.delivery_time;
-            *unsampled_bytes += bytes;
-            if *unsampled_bytes >= SAMPLE_BYTES {
-                // One pause must not pass for a slow server.
-                let most = 4 * LEAST_TIME.max(*time);
-                *time = (15 * *time + self.multipath.median_delivery_time().min(most)) / 16;
-                *unsampled_bytes = 0;
-            }
         }
         for outgoing in output.messages.drain(..) {
             self.multipath.send(now, outgoing.class, outgoing.message);

@@ -14,7 +14,6 @@ use crate::names::GroupId;
 
 const CREDIT: u8 = 0;
 const OFFER: u8 = 14;
-const DELIVERY_TIME: u8 = 0x6e;
 const MISSES_LINK: u8 = 0x4f;
 const UNREADABLE: u8 = 0x49;
 /// The two flags below are added to it.
@@ -121,8 +120,6 @@ pub enum DataKind {
     Credit(u64),
     /// For member 0: the sender's server has lost a link, and the others were full as this call began.
     MissesLink { number: u64 },
-    /// For member 0: how many microseconds the sender's pieces take to its median peer.
-    DeliveryTime(u32),
     /// The body says where this call's staged pieces lie in the sender's memory.
     Offer { number: u64, signature: u64 },
     /// The body names an offered slice that the sender could not read, and wants as a piece.
@@ -153,7 +150,6 @@ impl DataKind {
                 (PIECE | flags, label.tag, label.number, label.signature)
             }
             Self::Credit(bytes) => (CREDIT, 0, bytes, 0),
-            Self::DeliveryTime(micros) => (DELIVERY_TIME, micros, 0, 0),
             Self::MissesLink { number } => (MISSES_LINK, 0, number, 0),
             Self::Offer { number, signature } => (OFFER, 0, number, signature),
             Self::Unreadable { number } => (UNREADABLE, 0, number, 0),
@@ -171,7 +167,6 @@ impl DataKind {
                 staged: code & STAGED != 0,
             }),
             CREDIT => Self::Credit(first),
-            DELIVERY_TIME => Self::DeliveryTime(small),
             MISSES_LINK => Self::MissesLink { number: first },
             OFFER => Self::Offer { number: first, signature: second },
             UNREADABLE => Self::Unreadable { number: first },

@@ -298,11 +298,6 @@ impl<C: Carrier> Multipath<C> {
         self.router.round_trip(now)
     }
 
-    /// How long payload has lately taken by this rank's median path, from being queued.
-    pub fn median_delivery_time(&self) -> std::time::Duration {
-        self.router.scheduler.median_delivery_time()
-    }
-
     /// Whether more than `bytes` of any stream have not been delivered.
     pub fn exceeds(&self, bytes: usize) -> bool {
         self.router.exceeds(bytes)

@@ -156,10 +156,3 @@ pub struct DegradedServer {
     #[serde(default)]
     pub rails_out: u64,
 }
-
-impl DegradedServer {
-    /// One that has all its links, and is so slow that it should only give its input and take the result.
-    pub fn slow(server: u32) -> Self {
-        Self { server, permille: 400, channels_out: 0, rails_out: 0 }
-    }
-}

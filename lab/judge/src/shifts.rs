@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::{Event as Seen, GroupId};
-use graywire_plan::DegradedServer;
 use graywire_scenario::Link;
 use graywire_wire::{Rank, Time};
 
@@ -55,13 +54,10 @@ fn replans(case: &Case<'_>) -> Vec<Shift> {
     for ((_, plan), at) in plans {
         // A plan changes only at a call, so its cause may be as old as the step before.
         let before = case.attempts.iter().rfind(|attempt| attempt.ended <= at);
-        let from = before.map_or(Time::ZERO, |attempt| attempt.submitted);
-        let impaired = impaired(case, from, at);
+        let impaired = impaired(case, before.map_or(Time::ZERO, |attempt| attempt.submitted), at);
         for (&server, permille) in &plan {
             if permille < shares.get(&server).unwrap_or(&WHOLE_PERMILLE)
                 && ranks_of(case, server).all(|rank| is_sound(case, rank, &impaired))
-                && !(*permille == DegradedServer::slow(server).permille
-                    && is_held_up(case, server, from, at))
             {
                 let (target, at_ms) = (format!("s{server}"), case.clock_ms(at));
                 shifts.push(Shift { kind: ShiftKind::Replan, target, at_ms });
@@ -70,20 +66,6 @@ fn replans(case: &Case<'_>) -> Vec<Shift> {
         shares = plan;
     }
     shifts
-}
-
-/// Whether anything, a tenant or a pause included, has struck most of `server`'s ranks or their links,
-/// and those of no more than a quarter of all servers. What strikes more makes none of them stand out.
-fn is_held_up(case: &Case<'_>, server: u32, from: Time, until: Time) -> bool {
-    let active = case.active_intervals.iter().filter(|it| it.overlaps(from - AFTERMATH, until));
-    let targets = active.flat_map(|it| &it.event.targets);
-    let struck = targets.flat_map(|it| it.links(&case.scenario.fabric.topology)).collect();
-    let is_struck = |&server: &u32| {
-        let ranks = ranks_of(case, server);
-        2 * ranks.clone().filter(|&rank| !is_sound(case, rank, &struck)).count() > ranks.len()
-    };
-    let servers = case.scenario.fabric.topology.servers;
-    is_struck(&server) && (0..servers).filter(is_struck).count() as u32 <= servers.div_ceil(4)
 }
 
 /// The first of each run of steps in which a link was passed over.

@@ -94,20 +94,6 @@ fn a_replan_counts_unless_a_fault_of_its_server_explains_it() {
 }
 
 #[test]
-fn a_server_may_be_spared_as_slow_only_if_most_of_its_links_are_busy() {
-    let (everywhere, slow) = (r#"target = "s1", kind = "cross""#, DegradedServer::slow(1).permille);
-    let cases = [
-        (everywhere, slow),
-        (everywhere, 800),
-        (TENANT, slow),
-        (LOSS_ELSEWHERE, slow),
-        (r#"target = "access", kind = "cross""#, slow),
-    ];
-    let counts = cases.map(|(event, it)| judge(event, &[plan(0, 1, it)], even).false_reroutes);
-    assert_eq!(counts, [0, 1, 1, 1, 1]);
-}
-
-#[test]
 fn a_removal_counts_once_with_the_replan_and_the_idle_steps_that_follow_it() {
     let seen = [(600, Event::Excluded { link: LINK as u32 }), plan(0, 2, 500)];
     let report = judge(TENANT, &seen, passing_over);

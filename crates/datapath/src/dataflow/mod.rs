@@ -123,11 +123,6 @@ impl Dataflow {
         self.index_of(number).map(|index| &*self.runs[index].1)
     }
 
-    /// Whether the oldest call has enough for each link to show how fast that is.
-    pub fn has_long_call(&self) -> bool {
-        self.runs.front().is_some_and(|it| it.1.terms.is_long)
-    }
-
     /// How many pieces of the oldest call's result are still to come from other members.
     pub fn awaited_pieces(&self) -> usize {
         self.runs.front().map_or(0, |it| it.1.awaited_pieces())
@@ -211,7 +206,6 @@ impl Dataflow {
                 packing: Packing::Quick,
                 has_fast_links: false,
                 misses_link: false,
-                delivery_time: None,
             };
             self.finish(index, task, outcome.map(Some), budget, context);
             self.runnable.kind(number, &self.runs[index].1);

@@ -1,6 +1,5 @@
 //! Measures each path's delivery times, compares them with the other rails', and tells the server's other ranks.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use graywire_topology::EndpointId;
@@ -16,8 +15,6 @@ use crate::load::NicLoad;
 
 /// What is left of that peak after each delivery.
 const PEAK_KEPT: f32 = 0.999;
-/// A rank has so many peers at a level of the trees. Its paths to others may no longer be in the plan.
-const RECENT_PEERS: usize = 7;
 
 impl Scheduler {
     /// Notes that a message has been given to `path`.
@@ -129,16 +126,6 @@ impl Scheduler {
 
     pub fn publish_load(&self) {
         self.board.publish_in_flight(self.own_bytes.values().map(|it| it.in_flight).sum());
-    }
-
-    /// Of the paths that have delivered payload last.
-    pub fn median_delivery_time(&self) -> Duration {
-        let all = self.states.values().map(|it| (Reverse(it.progress_at), it.report.delivery_time));
-        let mut recent = SmallVec::<[_; 64]>::from_iter(all.filter(|it| !it.1.is_zero()));
-        recent.sort_unstable();
-        recent.truncate(RECENT_PEERS * self.homes().len());
-        recent.sort_unstable_by_key(|it| it.1);
-        recent.get(recent.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |it| it.1)
     }
 
     /// How one of this rank's endpoints is doing.
