@@ -1,5 +1,103 @@
 # The new data path and small calls, beside the release and the rivals
 
+## `3da5b65a`
+
+These are three runs of `3da5b65a`, in turn with the release `7b8df9d9`, Open MPI and Gloo. Both builds are wheels, unpatched and with their defaults, under PyTorch 2.16.0.
+[The runs of `4cbba83b`](#4cbba83b) were on another machine of the same kind, so compare the two builds by the release's and the rivals' rows.
+
+The machine had 32 cores of an AMD EPYC with no AVX-512, a limit of 4 MiB on socket buffers, and no other work. Its host has other tenants.
+Each run had two parts. The cores waited **156, 79 and 50** s for the host in the first parts, of about 225 s, and 21, 42 and 14 s in the second, of about 150 s.
+The second parts hold 8 x 4, 4 x 8, the training steps, the dead NIC and Gloo on 2 x 8. No element was wrong, and no job stalled.
+
+Each race is `benchmarks/race/race.py --rounds 1` with the arguments shown, and `--baseline` for the release. A cell has the three runs, in ms unless it says otherwise.
+Graywire always ran first. Open MPI's figure in the documents is the best of its algorithms in each run. An empty cell was not run, to save time.
+
+### 2 x 8: `--shape 2x8 --cores 16 --nics 8`
+
+| | `f32:4K` | `bf16:64K` | `bf16:1M` | `bf16:25M` | `bf16:256M` | `buckets:bf16:2G` |
+|---|---|---|---|---|---|---|
+| Graywire, PyTorch | 0.454, 0.381, 0.431 | 0.679, 0.550, 0.773 | 2.41, 1.80, 2.56 | 34.58, 32.54, 29.70 | 317, 291, 243 | 3,086, 2,222, 2,072 |
+| ... `--tensors backend` | | | | 27.89, 28.33, 25.34 | 227, 211, 206 | 1,638, 2,064, 1,424 |
+| Graywire, Rust | 0.228, 0.604, 0.172 | | | | | |
+| The release | 0.559, 0.522, 0.643 | 0.814, 0.829, 0.815 | 2.94, 2.76, 3.12 | 55.8, 60.1, 54.2 | 586, 626, 540 | |
+| Open MPI's default | 0.0888, 0.0906, 0.0783 | 0.218, 0.230, 0.204 | 1.82, 1.87, 1.55 | 49.35, 41.23, 48.61 | 515, 469, 463 | |
+| Its ring | 0.437, 0.383, 0.387 | 0.751, 0.570, 0.636 | 3.07, 2.38, 3.01 | 48.15, 61.81, 48.98 | 544, 617, 493 | |
+| Its Rabenseifner | 0.0773, 0.0867, 0.0848 | 0.232, 0.211, 0.254 | 1.94, 1.57, 2.24 | 45.86, 55.38, 53.49 | 452, 505, 537 | 3,044, 4,322, 3,555 |
+| Gloo | | | | 88.4, 75.1, 77.3 | 698, 593, 600 | |
+| Processor s/GB, Graywire | 110, 97, 104 | 10.2, 8.42, 11.8 | 2.22, 1.85, 2.41 | 1.70, 1.57, 1.69 | 1.85, 1.84, 1.71 | 1.96, 1.83, 1.72 |
+| ... `--tensors backend` | | | | 1.26, 1.20, 1.20 | 1.26, 1.28, 1.26 | 1.23, 1.72, 1.17 |
+| ... the release | 140, 129, 157 | 12.6, 12.9, 12.4 | 2.85, 2.68, 3.04 | 1.96, 2.08, 1.97 | 1.99, 2.13, 1.90 | |
+| ... Open MPI's fastest | 19, 21, 19 | 3.32, 3.27, 3.07 | 1.57, 1.39, 1.33 | 1.64, 1.55, 1.70 | 1.63, 1.80, 1.60 | 1.42, 2.00, 1.65 |
+| MiB held by a server | 20, 27, 19 | 23, 30, 22 | 40, 48, 39 | 160, 168, 170 | 479, 487, 451 | 666, 629, 678 |
+| ... `--tensors backend` | | | | 132, 122, 123 | 447, 444, 442 | 671, 800, 671 |
+
+| `bf16:256Mx15` | Before | After | Ratio | Lost at the onset |
+|---|---|---|---|---|
+| `--strike 100` | 293, 289, 308 | 289, 283, 272 | 0.99, 0.98, 0.88 | -3, -14, -21 |
+
+A dead NIC cannot make a call faster, so these ratios say only that its cost is within the noise.
+
+### 4 x 1, on three cores and two NICs a host
+
+| | `f32:4K` | `bf16:1M` | `bf16:25M` |
+|---|---|---|---|
+| Graywire, PyTorch | 0.504, 0.373, 0.310 | 1.60, 1.95, 1.52 | 20.04, 20.94, 16.28 |
+| The release | 0.456, 0.418, 0.408 | 1.70, 1.51, 1.39 | 18.07, 17.83, 16.72 |
+| Graywire, Rust | 0.173, 0.180, 0.176 | 1.20, 1.13, 1.09 | 18.38, 15.92, 15.01 |
+| The release | 0.243, 0.193, 0.181 | 1.58, 1.34, 1.21 | 18.71, 17.03, 14.77 |
+| Open MPI's default | 0.0533, 0.0387, 0.0328 | 1.91, 1.48, 1.21 | 34.63, 24.99, 21.44 |
+| Its ring | 0.135, 0.121, 0.0851 | 2.07, 2.17, 1.40 | 30.20, 48.66, 26.35 |
+| Its Rabenseifner | 0.0791, 0.0903, 0.0702 | 1.59, 1.73, 1.34 | 32.57, 30.27, 24.81 |
+| Processor s/GB, Graywire through PyTorch | 121, 91, 76 | 3.66, 4.25, 3.33 | 1.92, 2.10, 1.74 |
+| ... the release | 114, 104, 107 | 3.76, 3.43, 3.05 | 1.82, 1.81, 1.71 |
+| ... Open MPI's fastest | 13, 9.5, 8.0 | 1.44, 1.26, 1.13 | 1.11, 0.92, 0.80 |
+| MiB held by a server | 6, 5, 5 | 12, 12, 11 | 43, 42, 42 |
+
+### Other shapes, `bf16:25M` through PyTorch
+
+| | `--shape 2x4 --cores 8 --nics 4` | `--shape 8x4 --cores 4 --nics 4` | `--shape 4x8 --cores 8 --nics 8` | `--cores 1` |
+|---|---|---|---|---|
+| Graywire | 30.72, 25.70, 29.17 | 74.0, 70.6, 66.4 | 66.2, 95.5, 57.6 | 49.1, 35.7, 32.1 |
+| The release | 29.42, 20.75, 27.77 | | | 55.6, 37.5, 31.2 |
+| Open MPI's ring | 36.52, 32.06, 35.53 | 83.7, 122.8, 73.0 | 58.5, 65.7, 59.2 | 38.95, 23.56, 25.92 |
+| Its Rabenseifner | 39.49, 30.37, 31.36 | 88.5, 120.0, 85.8 | 75.8, 72.1, 75.8 | 35.40, 25.23, 28.24 |
+| Processor s/GB, Graywire | 1.49, 1.18, 1.43 | 2.64, 2.74, 2.44 | 2.32, 2.80, 2.07 | 1.84, 1.36, 1.20 |
+| ... the release | 1.66, 1.44, 1.50 | | | 2.10, 1.38, 1.23 |
+| ... Open MPI's fastest | 1.43, 1.14, 1.18 | 3.09, 3.77, 3.03 | 2.16, 2.39, 2.17 | 1.29, 0.87, 0.93 |
+| MiB held by a server | 96, 95, 97 | 77, 81, 78 | 138, 135, 133 | 34, 32, 32 |
+
+### Training steps
+
+`benchmarks/steps/steps.py --shapes 4x1 --launches 1 --turns 1`. A run times only three training steps, so it gives their slowest and no 99th percentile. "Over Gloo's" is a ratio of means.
+
+| | | Median | Slowest | Over Gloo's | Other threads, % of a core |
+|---|---|---|---|---|---|
+| `computing` | Gloo | 150, 152, 150 | 155, 192, 152 | | 0.3, 0.3, 0.3 |
+| | Graywire | 153, 154, 152 | 154, 172, 174 | 1.01, 0.92, 1.04 | 0.3, 0.3, 0.3 |
+| | The release | 218, 222, 226 | 218, 237, 264 | 1.44, 1.32, 1.54 | 27.2, 29.6, 29.0 |
+| `ddp-llama` | Gloo | 541, 367, 282 | 555, 375, 293 | | 15.2, 18.5, 15.7 |
+| | Graywire | 542, 384, 310 | 568, 385, 319 | 0.98, 1.06, 1.10 | 25.9, 30.0, 23.6 |
+| | The release | 663, 440, 347 | 708, 469, 392 | 1.19, 1.26, 1.27 | 38.0, 34.9, 34.3 |
+| `fsdp-llama` | Gloo | 626, 610, 503 | 726, 626, 514 | | 25.1, 24.1, 25.0 |
+| | Graywire | 492, 398, 381 | 503, 445, 392 | 0.75, 0.66, 0.75 | 7.2, 4.8, 6.5 |
+| | The release | 882, 513, 459 | 1,037, 518, 484 | 1.40, 0.84, 0.92 | 21.1, 15.9, 16.1 |
+| `hsdp-llama` | Gloo | 522, 779, 622 | 540, 789, 700 | | 27.2, 26.0, 23.9 |
+| | Graywire | 532, 662, 555 | 557, 677, 622 | 0.96, 0.82, 0.88 | 6.3, 6.5, 5.8 |
+| | The release | 593, 885, 709 | 908, 891, 713 | 1.31, 1.13, 1.05 | 15.9, 20.1, 16.3 |
+
+### What they show
+
+- On 2 x 8, 25 and 256 MiB are 1.7 and 2.0 times as fast as in the release, as they were on `4cbba83b`. The aims of 2.0 times Open MPI's speed, 3.0 in allocated buffers, and 2 GiB in 1.2 s are all still missed.
+- 1 MiB on 2 x 8 now beats the release in every run, in time and in processor time. It takes 1.54 times as long as Open MPI, where the aim is 1.5.
+- **2 x 4 was slower than the release in every run,** by 4, 24 and 5%. Through PyTorch on 4 x 1, 1 and 25 MiB were slower than the release in two runs of three, by up to 29 and 17%. From Rust they were level or faster. None of this was profiled.
+- **4 KiB took longer than on `4cbba83b`:** from Rust 0.176 against 0.128 on 4 x 1, and 0.228 against 0.136 on 2 x 8, while the release and Open MPI took about as long as before. The builds did not run in turn, and the cores waited longer for the host, so the cause is not known.
+- On 4 x 8 Open MPI's ring was faster in two runs of three.
+- With one core a rank, FSDP2 and HSDP beat Gloo, and DDP does not. In the first run HSDP's median and slowest steps were 2 and 3% over Gloo's.
+
+**Not run,** for lack of time: a dead NIC of four, a gray NIC, limited links, steps with a spare core or on 2 x 8, DDP's reducer alone, 2 x 4 in allocated buffers, and 256 MiB on any shape but 2 x 8.
+
+## `4cbba83b`
+
 These are three runs of `4cbba83b`, in turn with the release `7b8df9d9`, Open MPI and Gloo. Both builds are wheels, with their defaults, under PyTorch 2.16.0.
 `2c620ce2` has since undone pieces at whole blocks and the windows for long paths, and was not timed.
 
@@ -10,7 +108,7 @@ The second halves hold 4 x 1 on three cores, `ddp`, the faults and the training 
 Each race is `benchmarks/race/race.py --rounds 1` with the arguments shown. A cell has the three runs, in ms unless it says otherwise.
 Open MPI's figure in the documents is the best of its algorithms in each run.
 
-## 2 x 8: `--shape 2x8 --cores 16 --nics 8`
+### 2 x 8: `--shape 2x8 --cores 16 --nics 8`
 
 | | `f32:4K` | `bf16:1M` | `bf16:25M` | `bf16:256M` | `buckets:bf16:2G` |
 |---|---|---|---|---|---|
@@ -42,7 +140,7 @@ From Rust, `f32:4K` took 0.136, 0.130 and 0.149, beside 0.0916, 0.0809 and 0.071
 
 A fault cannot make a call a quarter faster, so the noise in these ratios is as large as the 15% that is allowed.
 
-## 4 x 1, on three cores and two NICs a host
+### 4 x 1, on three cores and two NICs a host
 
 | | `f32:4K` | `bf16:25M` | `bf16:256M` |
 |---|---|---|---|
@@ -58,7 +156,7 @@ A fault cannot make a call a quarter faster, so the noise in these ratios is as 
 | ... Open MPI's fastest | 8.4, 7.8, 13.1 | 0.88, 0.86, 0.86 | 0.89, 0.90, 0.96 |
 | MiB held by a server | 5, 5, 5 | 55, 55, 55 | 274, 275, 273 |
 
-## Other shapes, `bf16:25M` through PyTorch
+### Other shapes, `bf16:25M` through PyTorch
 
 | | `--shape 2x4 --cores 8 --nics 4` | `--shape 8x4 --cores 4 --nics 4` | `--cores 1` |
 |---|---|---|---|
@@ -71,7 +169,7 @@ A fault cannot make a call a quarter faster, so the noise in these ratios is as 
 | ... Open MPI's fastest | 1.19, 1.56, 1.55 | 2.79, 2.42, 2.68 | 0.91, 0.93, 0.96 |
 | MiB held by a server | 91, 92, 92 | 79, 77, 77 | 33, 32, 33 |
 
-## Training steps
+### Training steps
 
 `benchmarks/steps/steps.py --shapes 4x1 --launches 1 --turns 1`. A run times only three training steps, so it gives their slowest and no 99th percentile.
 
@@ -87,7 +185,7 @@ A fault cannot make a call a quarter faster, so the noise in these ratios is as 
 | | Graywire | 367, 458, 327 | 397, 468, 337 | 0.83, 0.81, 0.80 | 5.1, 7.5, 3.3 |
 | | The release | 480, 505, 397 | 495, 527, 399 | 1.07, 0.90, 0.96 | 15.8, 17.3, 14.2 |
 
-## What they show
+### What they show
 
 - On 2 x 8, 25 and 256 MiB are 1.7 and 2.0 times as fast as in the release. The aims of 2.0 times Open MPI's speed, 3.0 in allocated buffers, and 2 GiB in 1.2 s are all missed.
 - **1 MiB on 2 x 8 gained nothing, and took more processor time than the release in every run:** 4.04 s/GB beside 3.03. It was not profiled.
