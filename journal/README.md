@@ -5,7 +5,7 @@ chosen. A figure is as it was measured then, on the code of that time. Reports t
 are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
 - [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
-- [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, and gray links among 4,096 real ranks.
+- [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [checks.md](checks.md): each independent check of the promises, and what it found.
 - [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the mended code beside `5ce9171`.
@@ -221,7 +221,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.
 - [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.
 - [passes-and-waits.md](passes-and-waits.md): a large call is busy with memory and packets, and hardly waits; every shape beside Open MPI; and why a lost NIC changes no plan while links keep up.
-- [slow-links.md](slow-links.md): stalls looked like queues and left the links idle; rails that excuse each other send few second copies; and how a slow server is found and spared.
+- [slow-links.md](slow-links.md): stalls looked like queues and left the links idle; rails that excuse each other send few second copies; and sparing a slow server was undone.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
 - [memory-traffic.md](memory-traffic.md): a large call is within half again of what memory allows, so hiding the copy out gains nothing; and quicker sums with AVX2.

@@ -1,5 +1,7 @@
 # The new data path and small calls, beside the release and the rivals
 
+`4b7e8465` has since removed the sparing of slow servers, and was not timed.
+
 ## `3da5b65a`
 
 These are three runs of `3da5b65a`, in turn with the release `7b8df9d9`, Open MPI and Gloo. Both builds are wheels, unpatched and with their defaults, under PyTorch 2.16.0.

@@ -2152,3 +2152,7 @@ Wholly new tests were mostly not read, nor was the fabric's new wire beyond its 
 | `an_agents_verdict_is_obeyed_while_it_is_repeated`, `ring.c`, `test_arena.py`, `test_run_sizes.py`, `virtual_run.py`, the planner's digest | As strict |
 | The three expected failures that became tests (NC9, OE6, OF5) | Stricter. OF5's asks for a refusal, where it had asked that the payload move |
 | The three expected failures that search more seeds, one with a shorter queue | They hold no promise. No test holds the gains that made them need that |
+
+## With the sparing of slow servers undone
+
+`4b7e8465` gives P4, the judge's count of false reroutes and its tests their earlier text, byte for byte. `a_slow_server_only_gives_its_input_and_takes_the_result` and the tests in `laggards.rs` went with the design. Not yet read by another.

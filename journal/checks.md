@@ -1012,7 +1012,7 @@ No fault, limit or rule of an older trial changed, and neither did `known.py`.
 |---|---|---|
 | `ae40408b` | An overflow in DDP's first step counted as lasting for good, and its rank was named for another's later NaN | Mended in `0852e19c`. All seven cases hold |
 | `5de63e72` | A host that came back to a smaller job stopped the whole run for 30 s, twice in two tries | Mended in `0852e19c`. None in 40 later restarts |
-| `3da5b65a` | A healthy server is spared | **Open** |
+| `3da5b65a` | A healthy server is spared | The sparing was undone in `4b7e8465`. The check was not repeated |
 
 #### A healthy server is spared
 

@@ -64,6 +64,9 @@ With the longer queue target, copies were 0.005 buffers on the machines, and 0.0
 
 ## Slow servers
 
+**Undone in `4b7e8465`.** Beside a tenant it [spared a healthy server](checks.md#a-healthy-server-is-spared) in 5 runs of 11, for a reason that was not traced. That is a false reroute, and P4 and the judge had been narrowed to admit the rest.
+[The patch](slow-links-sparing.patch) applies to that commit. The design was as follows.
+
 | Signal | Verdict |
 |---|---|
 | Which child is last at each owner | Not built. Servers send in staggered order, so each owner has a last child by design, and a majority of owners must be counted. A rank that merely begins late looks the same |
@@ -124,5 +127,5 @@ With the patch, `known_issue_the_first_probes_fill_a_shared_queue_of_seconds` al
 | Bytes | The machines sent 2.52 buffers, which is 1.34 times an ordered sum's. Their inputs span 16 binades. No race on limited links has used a real model's gradients |
 | The links' rate | Steady simulated links are 81 to 98% full, from step to step. With stalls, the likeness reached about 70% |
 | Wake-ups | Sleeps fell by about 30%. A slow link still wakes a rank for every three or four frames, and naps of 4 ms seemed to lengthen steps |
-| Size | Nothing here has run on more than 16 machines |
+| Size | It has since run on [64 machines](beside-gloo-at-size.md), with the sparing |
 | The detector on, or a very slow server | At `c112b43b`, 16 other machines took 13.3 and 14.1 s for 400 MB, where `fef99e94` took 22.6. With the detector off they took 11.9 s, beside a spared server that was 53% stolen. That job sent 98 packets for each MB, as the fixed target of 12 ms had, so the target probably rose |

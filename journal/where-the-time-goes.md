@@ -121,6 +121,10 @@ The six servers with least idle time had 7 to 10% of it, and 42 to 45% of their 
 2. **The slowest servers still have a full share of the work.** With equal shares the limit is twice as long.
 3. **Second copies are an eighth of the payload,** and up to a quarter.
 
+## At `3da5b65a`
+
+The budget did not allow 500 machines again. [On 64](beside-gloo-at-size.md#where-the-time-went-among-the-64), a whole step with the defaults took 133 s, which is 3.4 times its limit, and probes were 7% of the bytes.
+
 ## What went wrong in measuring
 
 The first job's patience for a batch of calls was 130 s, taken from the 16 servers. Its first quarter needed that with its filling and checking, so some servers gave up, and the job ended. It was not run again, since 500 machines are dear.
