@@ -57,7 +57,7 @@ The slowest 1% of single calls took 3.2 s for 25 MiB, and 547 ms for 4 KiB.
 | Payload, in buffers; of which second copies | 2.87; 0.11 |
 | All bytes, probes included | 3.09 |
 
-**The last were slower machines.** Five of the six with least idle time had 40 to 51% of their cores stolen, and a seventh with 46% was last with 20 buckets of 80. They were spared for part of the time, and sent 1.8 to 2.4 buffers.
+**The last were slower machines.** Five of the six with least idle time had 40 to 51% of their cores stolen, and a seventh with 46% was last with 20 buckets of 80. They sent 1.8 to 2.4 buffers, so we infer that they were spared for part of the time.
 The quarters shortened as the job went on, which may be that sparing, or the hosts.
 
 What stands in the way of twice the limit:
