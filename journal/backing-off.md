@@ -35,7 +35,7 @@ To double up to 5 s whatever the size was rejected on paper: a restarted store w
 
 ## Probes, copies and searches
 
-[clusters.md](../docs/clusters.md#how-retries-back-off) has the rules. They were added in this order, and each row includes those above it. Only the rows' differences say what a part gains;
+[clusters.md](../docs/internals/clusters.md#how-retries-back-off) has the rules. They were added in this order, and each row includes those above it. Only the rows' differences say what a part gains;
 leaving one part out of the final code was not measured.
 
 | | Most packets a second to a lost server, of 8 and 64 | 256 ranks join, at 300 µs a packet | X6601's call ends, ms |

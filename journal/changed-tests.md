@@ -143,7 +143,7 @@ The lab lets a host run four batches further ahead before the emulator counts a 
 P4 broke on machines that stall, and held once the scenario set `grace` to 1.5 s. That is a setting of the
 system, off by default, and the failing report is kept. But a dead leaf or spine is then left that much later, which
 no event of the scenario tries, and which P3's limits now state. Those runs missed P3's figures while their
-reports say "held", since the machines did not keep up; [the guide](../docs/clusters.md) said so.
+reports say "held", since the machines did not keep up; [the guide](../docs/internals/clusters.md) said so.
 
 Since then `grace` has been removed, and the scenario's deadline is 20 s again; see [scaling-out.md](scaling-out.md).
 

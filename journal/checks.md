@@ -765,7 +765,7 @@ Those of `91d0f28e` about causes and names fail at `9bd2e6a9` too. Direct mode l
 
 ## Three seeds on `4745b510`
 
-[The audit](../docs/audit.md) has their sum. Each was the whole of `audit/check/run --seed N --cases 3 --keep DIR`, run once, with no fault, limit or rule changed. The programs, the wheel and the Rust binding were dev builds of that commit, on Python 3.11 and PyTorch 2.16.
+[The audit](../docs/internals/audit.md) has their sum. Each was the whole of `audit/check/run --seed N --cases 3 --keep DIR`, run once, with no fault, limit or rule changed. The programs, the wheel and the Rust binding were dev builds of that commit, on Python 3.11 and PyTorch 2.16.
 They had cores 0 to 7, 8 to 15 and 16 to 23. Other work had the other eight, and the load was 55 to 60 when it was looked at. The reading of early records used cores 22 and 23 for some seconds.
 The runs cannot clash: each trial has its own network, mount and process namespaces, and its own `TMPDIR`.
 

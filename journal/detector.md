@@ -20,7 +20,7 @@ Three facts shaped the rest.
 Both ends count frames, after the egress queue and before the ingress one, and exchange the counts in band. Their difference is
 the wire's loss alone. A loss opens a *case* with an allowance of 3,072 frames for each frame lost; frames sent use the allowance up; a
 case that collects enough *separate* losses convicts. An open case orders probes to spend its allowance at once, so the verdict
-takes milliseconds at almost any rate. `crates/detect` teaches the details, and [docs/wire-link.md](../docs/wire-link.md) has the formats.
+takes milliseconds at almost any rate. `crates/detect` teaches the details, and [docs/wire-link.md](../docs/internals/wire-link.md) has the formats.
 
 ### The rule
 

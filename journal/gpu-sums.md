@@ -14,7 +14,7 @@ of a core, at the 13 GB/s of operands that `graywire-sum` was measured at. That 
 |---|--:|---|
 | Groups of 8 integers that share an exponent, as a trial kernel had | 2.52 | Unpacks with shifts alone. The processor's tuned loops would all have to be written again, or it would have two formats |
 | `f32` | 4 | Not exact: it could not hold 92% of the sums of 4,096 terms |
-| **[The processor's format](../docs/partial-sums.md), as it is** | 2.45 | Has no index, and its blocks differ in length |
+| **[The processor's format](../docs/internals/partial-sums.md), as it is** | 2.45 | Has no index, and its blocks differ in length |
 
 The trial had assumed that a GPU needs a format of its own. That was wrong. Pieces are only 56 KiB, so one block of threads can have a whole piece.
 A warp walks each partial sum once, to check it and to note where its blocks start. To write, the warps measure their blocks, tell each other, and then write.

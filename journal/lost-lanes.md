@@ -38,7 +38,7 @@ On real processes the ratio with both links out went from 1.12 to 1.07, and with
 
 - **Two NICs of one server** went from 191.0 to 193.2 on `gray-link`, and four faults on a short step from 50.2 to 51.6. A rank with no link now sends all
   of its lane as partial sums, which are what everybody waits for. With one window that cost 5% on a short step, so it has two at every size.
-- **Every server of four weak, each on a different rail,** costs 1.22 on a short step, where it cost 1.18; three cost 1.16, from 1.15. Fewer faults gained: see [the envelope](../docs/comparison.md#the-envelope).
+- **Every server of four weak, each on a different rail,** costs 1.22 on a short step, where it cost 1.18; three cost 1.16, from 1.15. Fewer faults gained: see [the envelope](../docs/internals/comparison.md#the-envelope).
 - **Groups of 32** gain nothing (1.452 ms against 1.436 on 64 of Corvane's servers), and would be cut finer. Groups above 16 keep one plan for all lanes.
 - **Not slicing a relayed lane** is free on `dead-link`, but costs 2.5% with two NICs of `gray-link`. So slices are counted by the pieces that
   one owner gets, which halves them where handing over has cut the cells already.

@@ -86,7 +86,7 @@ Of two lost servers both were named, and one job did not settle afterwards. Eigh
 
 ## The fifth run, on 32 machines, and the sixth, on 500
 
-[clusters.md](../docs/clusters.md#direct-mode-at-size) has their figures. The fifth was of about `b7ecaf7b`, and the sixth of `1f0f4489`. Both had [views](views.md) merged in, before the last five changes to a large job's recovery, and `sample.patch`, which does nothing unless a sample is asked for.
+[clusters.md](../docs/internals/clusters.md#direct-mode-at-size) has their figures. The fifth was of about `b7ecaf7b`, and the sixth of `1f0f4489`. Both had [views](views.md) merged in, before the last five changes to a large job's recovery, and `sample.patch`, which does nothing unless a sample is asked for.
 No more than 500 machines could be had. Their network sets a path up on its first use, so `network.keep_paths_open` used the verdicts' paths every 10 s.
 
 | Also run | Result |

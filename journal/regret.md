@@ -5,7 +5,7 @@
 Graywire handled the one fault that it was tuned on. Under light loss everywhere it took links out again and again, and one late
 or busy link set the job's pace. Each such case could be mended by a rule of its own, and the next would be missed in the same way.
 So the target is a general one: under any conditions, Graywire should be about as fast as the better of two policies that need no
-cleverness, which are to ignore the links and to unplug them. [scenarios.md](../docs/scenarios.md#regret) defines the measure.
+cleverness, which are to ignore the links and to unplug them. [scenarios.md](../docs/internals/scenarios.md#regret) defines the measure.
 
 ## The distribution
 
@@ -146,7 +146,7 @@ no re-plan. And where a switch's queue holds only 32 frames, their probes double
 ## What the judge missed
 
 It counted only removals under P4. A scheduler that weighs links could then starve a healthy one, or re-plan around it, and never be counted.
-It now counts both: [scenarios.md](../docs/scenarios.md#what-counts-as-a-reroute) has the rules. The campaign of random faults showed three mistakes
+It now counts both: [scenarios.md](../docs/internals/scenarios.md#what-counts-as-a-reroute) has the rules. The campaign of random faults showed three mistakes
 in the first version. It read every communicator's plans, though each numbers its servers in its own way, and so blamed 9 seeds of 100.
 It called a step large if it had 64 frames for each NIC, which at 1 Gbit/s and 200 bytes a frame is 0.1 ms, less than a round trip.
 And it took a step's size from the counters alone, which also hold other communicators' calls: a step of 3 KB was blamed for leaving a link idle.

@@ -16,7 +16,7 @@ A run with no fault "held" P3, and four seconds with no congestion "held" P4's o
 
 ## Five rulings
 
-[scenarios.md](../docs/scenarios.md#the-rulings) has the rules. The choices behind them:
+[scenarios.md](../docs/internals/scenarios.md#the-rulings) has the rules. The choices behind them:
 
 - **P2 is not tested by a run in which no step failed.** Such a run shows that calls were on time, and can break P2. But the promise is about a step that cannot finish.
 - **P4 needs an hour of other tenants' load, with queue drops.** We considered a statistical ruling from the frames counted. It would rest on the detector's own model, which is the thing

@@ -1,7 +1,7 @@
 # From one machine to 133
 
 **The problem.** Run 4,096 ranks as real processes, on virtual machines whose network is a mesh of TCP tunnels.
-The results are in [docs/clusters.md](../docs/clusters.md). No run gave a wrong element. Each figure below is from a
+The results are in [docs/clusters.md](../docs/internals/clusters.md). No run gave a wrong element. Each figure below is from a
 single run on machines that we did not have to ourselves. There were two attempts. The first, told first, missed its
 times and needed two settings changed; [the second](#the-second-attempt) mended the system instead. [A third](promises-at-size.md) came later.
 
@@ -188,7 +188,7 @@ With the root's whole server paused, the last row holds to 200 ms, and fences 24
 
 ### What the machines then showed, and the worse runs
 
-[docs/clusters.md](../docs/clusters.md) has the results. At the first try, with the original 20 s and no `grace`, five runs of 4,096 ranks (a twin and four
+[docs/clusters.md](../docs/internals/clusters.md) has the results. At the first try, with the original 20 s and no `grace`, five runs of 4,096 ranks (a twin and four
 scenarios) made no false reroute through stalls of up to 0.5 s, and fenced nobody. They took 556 cores, where the first attempt had over a thousand.
 
 - **512 ranks on 69 machines of two cores** ran at 2.30 times the floor, with 6% of payload late, though the busiest that we sampled was 57% busy. Every reroute

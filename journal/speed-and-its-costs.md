@@ -99,7 +99,7 @@ With [Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md), 51 had missed. A
 - TCP beside a job whose workers are busy, and with other queues or with the cap at the host.
 - The step of 2 GiB with no fault, or with a rival. Any physical NIC.
 
-The figures of [comparison.md](../docs/comparison.md) were not measured again. They are of `5b9bb17`.
+The figures of [comparison.md](../docs/internals/comparison.md) were not measured again. They are of `5b9bb17`.
 
 ## The second comparison
 

@@ -8,7 +8,7 @@
 
 **Fix.** They share one `Countdown`. The driver keeps what is left of it for the process's first join, so that Rust's `init` and Python's need no rule of their own.
 The store was at first asked who was missing once the time was up, which could add 4 s. A thread now asks beside the wait, four times at most in its last 4 s, and the wait for the embedded store's files shares the countdown too.
-A start that failed after its engine had started still lingered as any close does, for 1.25 s beside a paused peer and store, and by the code for 5 s more if the ranks serve the store across machines. It now [leaves](../../docs/bounds.md) within the same countdown.
+A start that failed after its engine had started still lingered as any close does, for 1.25 s beside a paused peer and store, and by the code for 5 s more if the ranks serve the store across machines. It now [leaves](../../docs/internals/bounds.md) within the same countdown.
 `init_process_group` gave its timeout to the meeting in PyTorch's store, and then again to the start, which now has only the rest.
 
 **Test.** `crates/graywire/tests/join_timeout.rs`, `the_first_join_has_only_what_the_wait_for_the_ranks_has_left` and `a_start_whose_store_is_lost_ends_at_its_timeout`;

@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** By reading, while [each call's bound](../../docs/bounds.md) was written down. `graywire.torch.recover` could wait for five join timeouts, and `shrink_group` for its group's and then the job's.
+**How it showed.** By reading, while [each call's bound](../../docs/internals/bounds.md) was written down. `graywire.torch.recover` could wait for five join timeouts, and `shrink_group` for its group's and then the job's.
 
 **Cause.** As in X1104, each of their waits had the whole timeout.
 

@@ -1,4 +1,4 @@
-"""Every call that blocks ends within the bound that docs/bounds.md gives it, though a peer is paused."""
+"""Every call that blocks ends within its bound (docs/internals/bounds.md) beside a paused peer."""
 
 import os
 import re

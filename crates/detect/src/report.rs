@@ -1,4 +1,4 @@
-//! One end's counters, as they cross the link. `docs/wire-link.md` describes each field.
+//! One end's counters, as they cross the link. `docs/internals/wire-link.md` describes each field.
 
 use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
 use graywire_wire::{Frame, FrameKind};

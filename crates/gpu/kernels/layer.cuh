@@ -1,4 +1,4 @@
-// What the reader and the writer of partial sums share. `docs/partial-sums.md` has the format.
+// What the reader and the writer of partial sums share. `docs/internals/partial-sums.md` has the format.
 #pragma once
 
 #include "warp.cuh"

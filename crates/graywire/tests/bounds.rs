@@ -1,4 +1,4 @@
-//! Every call that blocks ends within the bound that `docs/bounds.md` gives it, though a peer is paused for good.
+//! Every call that blocks ends within the bound that `docs/internals/bounds.md` gives it, though a peer is paused for good.
 
 mod job;
 

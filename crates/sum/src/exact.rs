@@ -1,6 +1,6 @@
 //! Exact sums: the operands are added a block at a time, and the block is encoded or rounded.
 //!
-//! `docs/partial-sums.md` gives the format of a partial, which the GPU's kernel shares.
+//! `docs/internals/partial-sums.md` gives the format of a partial, which the GPU's kernel shares.
 
 use std::marker::PhantomData;
 

@@ -7,7 +7,7 @@
 //! lengths that suit it best, and each word takes the shortest that holds it. Lengths are odd
 //! only if the writer chose [`Packing::Tight`].
 //!
-//! This is the *packed* form of `docs/partial-sums.md`. The others are in [`unpacked`].
+//! This is the *packed* form of `docs/internals/partial-sums.md`. The others are in [`unpacked`].
 
 use crate::block::ExponentRange;
 use crate::block::{BLOCK, Layer, Word};

@@ -1,6 +1,6 @@
 //! The forms of a layer in which words are kept as they are, so that writing or reading is a copy.
 //!
-//! They are the *sparse*, *short* and *long* forms of `docs/partial-sums.md`.
+//! They are the *sparse*, *short* and *long* forms of `docs/internals/partial-sums.md`.
 
 use crate::Malformed;
 use crate::block::{BLOCK, Floats, Word};

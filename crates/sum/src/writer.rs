@@ -1,4 +1,4 @@
-//! Writes the blocks of a partial, as `docs/partial-sums.md` lays them out.
+//! Writes the blocks of a partial, as `docs/internals/partial-sums.md` lays them out.
 
 use crate::block::{BLOCK, ExponentRange, Layer, Short, Word};
 use crate::expansion::Expansion;

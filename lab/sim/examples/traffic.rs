@@ -1,6 +1,6 @@
 //! How each step of a scenario in direct mode ended, and what it asked of the busiest rank, the
 //! servers and the store: `traffic FILE PART[,PART...] [KEY=VALUE...]`. Each part is counted by
-//! itself, and is the time at which it ends, or `shrink`. See `docs/clusters.md`.
+//! itself, and is the time at which it ends, or `shrink`. See `docs/internals/clusters.md`.
 
 use std::collections::BTreeMap;
 use std::error::Error;
