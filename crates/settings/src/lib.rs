@@ -1,6 +1,6 @@
 //! What a rank must be told, in code or through its environment.
 //!
-//! `docs/library.md` lists the variables.
+//! `docs/settings.md` lists the variables.
 
 mod launcher;
 mod likeness;
@@ -556,7 +556,7 @@ mod tests {
         let env =
             Variables::new(&|name| ["RANK", "WORLD_SIZE"].contains(&name).then(|| "1".into()));
         let _ = Settings::read(&env);
-        let quoted = include_str!("../../../docs/library.md").split('`');
+        let quoted = include_str!("../../../docs/settings.md").split('`');
         let is_name = |text: &&str| {
             text.starts_with("GRAYWIRE_") && !text.contains('=') && !text.ends_with('_')
         };
