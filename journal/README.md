@@ -7,8 +7,10 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [checks.md](checks.md): each independent check of the promises, and what it found.
+- [check-of-4745b510.md](check-of-4745b510.md): one whole check, promise by promise.
 - [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the mended code beside `5ce9171`.
+- [documents.md](documents.md): the documents were cut to a manual of 20,000 words, with the exact terms in `docs/internals`.
 - [detector.md](detector.md): counts at a link's two ends tell a gray wire from a full queue, where a threshold on drops cannot.
 - [loss-rates.md](loss-rates.md): why the switch measures a loss before it acts on it, and what its probes may cost.
 - [link-delay.md](link-delay.md): how a switch tells a late link from a queue.

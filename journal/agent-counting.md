@@ -38,7 +38,7 @@ after a slow round. Six links' steady probes still take most of that tunnel, so 
 kept its case open for up to 3 s after its hold-down. The shared score has since been replaced by one whose cases close in a few hundred frames.
 
 **The shared score did not fit.** That new score is 35 bytes where the old was 16, and four for each port broke the 32 KB. Colours and counters had run side by side, and now share one score, with counters used only where there are no colours. It also takes 36 losses to reach the switch's threshold of 18, which is too many probes for a tunnel.
-Probes are a thousand times fewer than a fast link's traffic, so their threshold is 8. [docs/agent.md](../docs/agent.md#state-and-false-alarms) derives both false-alarm rates.
+Probes are a thousand times fewer than a fast link's traffic, so their threshold is 8. [docs/agent.md](../docs/internals/agent.md#state-and-false-alarms) derives both false-alarm rates.
 
 ## Why these colours
 

@@ -1,6 +1,6 @@
 # Earlier audits
 
-These are about older code. [docs/audit.md](../docs/internals/audit.md) has the latest check, and [checks.md](checks.md) those in between.
+These are about older code. [checks.md](checks.md) has the later checks.
 
 **A partial check of `a54cdb9`,** on one machine, ran five seeds of unruly callers and one seed of 16 of the audit's 37 trials, once each. None of 376,326 sums was wrong, and no outcome was split, buffer spoilt or deadline missed.
 All 35 faulty links that were owed the 200 ms were left in time. **One trial failed:** after one fault of ten, calls took 15.9% longer, where P3 allows 15%, on a machine whose load was rising.

@@ -521,7 +521,7 @@ Its record was not kept, so it is only inferred to be X1001.
 - More than 48 ranks or one machine; B4 for an hour; GPUs and NCCL; the frameworks, but for their repros; libfabric's links; and [the other promises that the check lists](../audit/check/README.md#what-it-does-not-cover).
 
 `train` was changed after this commit. Only the three trials of PyTorch ran again, with the Python files of `a5037d8` on the same build and seed 990606, and held: 1,326 results and 244 checks of the weights, through 58 faults.
-They do not try the scripts for which `train` is [known to end with other weights](../README.md#known-issues).
+They do not try the scripts for which `train` is [known to end with other weights](../docs/known-issues.md).
 
 ## After the refusals of restarted scripts
 
@@ -626,7 +626,7 @@ The older trials of shrinks then ran on `961441d0`, with seed 420015. No shrink 
 ## Three seeds on `ab0b4a47`
 
 **No result was wrong, no call was OK on one rank and Failed on another, no message or snapshot was lost, and no call hung.
-But the check did not pass.** Known issues explain 131 of its findings, and 283 are new. Those are needless failures and fences, lateness, and errors that name nobody. It does not try most of the callers and launchers behind the [known wrong answers](../README.md#known-issues).
+But the check did not pass.** Known issues explain 131 of its findings, and 283 are new. Those are needless failures and fences, lateness, and errors that name nobody. It does not try most of the callers and launchers behind the [known wrong answers](../docs/known-issues.md).
 
 A checker that wrote none of the code recorded what every rank sent and got back while nodes failed under load, and judged the record against [each promise](../audit/promises.md).
 [`audit/check/run`](../audit/check/README.md) ran 151 trials on each of the seeds 440211, 440322 and 440433, on a release build, with 10,839 faults and every node its own process.
@@ -765,7 +765,7 @@ Those of `91d0f28e` about causes and names fail at `9bd2e6a9` too. Direct mode l
 
 ## Three seeds on `4745b510`
 
-[The audit](../docs/internals/audit.md) has their sum. Each was the whole of `audit/check/run --seed N --cases 3 --keep DIR`, run once, with no fault, limit or rule changed. The programs, the wheel and the Rust binding were dev builds of that commit, on Python 3.11 and PyTorch 2.16.
+[The audit](check-of-4745b510.md) has their sum. Each was the whole of `audit/check/run --seed N --cases 3 --keep DIR`, run once, with no fault, limit or rule changed. The programs, the wheel and the Rust binding were dev builds of that commit, on Python 3.11 and PyTorch 2.16.
 They had cores 0 to 7, 8 to 15 and 16 to 23. Other work had the other eight, and the load was 55 to 60 when it was looked at. The reading of early records used cores 22 and 23 for some seconds.
 The runs cannot clash: each trial has its own network, mount and process namespaces, and its own `TMPDIR`.
 

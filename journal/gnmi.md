@@ -5,7 +5,7 @@
 The agent needs another agent at the far end, and a closed ASIC cannot run one. A trial as a new user ended at `no agent answers at the other end`.
 Such switches do stream OpenConfig's counters. The aim was to name and leave a link in 3 s from one sample a second, with no false verdict in an hour of congestion.
 
-**That was met for frame errors, in 199 of 200 onsets, and missed by far for a loss that leaves none.** [switches.md](../docs/switches.md) has the tables. No real switch was used.
+**That was met for frame errors, in 199 of 200 onsets, and missed by far for a loss that leaves none.** [switches.md](../docs/internals/gnmi.md) has the tables. No real switch was used.
 
 ## How old is a count?
 

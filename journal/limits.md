@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The guarantees](../docs/guarantees.md) had grown to 42 caveats, in 2,200 words, each added with the run that showed it. A buyer could not find the promises among the figures,
+[The guarantees](../docs/internals/limits.md) had grown to 42 caveats, in 2,200 words, each added with the run that showed it. A buyer could not find the promises among the figures,
 and every new measurement made a sentence there untrue.
 
 | Option | Why not |
@@ -22,8 +22,8 @@ A number stays in the guarantees if a caller can rely on it or must plan for it,
 | 7 | Exactly 0.5% on a full link of 5 Mbit/s or less is not always found in time | [loss-rates.md](loss-rates.md#how-fast) |
 | 7 | At 4,096 real ranks and 8 Mbit/s, a dead leaf took 201 ms, and one onset of 0.5% in 64 took 206. Since then verdicts have priority and such a link more probes, which only 96 ranks have run | [promises-at-size.md](promises-at-size.md), [priority.md](priority.md) |
 | 8 | In namespaces, while a job stepped, 79 onsets took 58 ms at the median and at most 196. Loss of large frames alone takes about 100 ms in the model, and up to 1 s | [cheap-probes.md](cheap-probes.md#results) |
-| 8 | At 256 KiB every 20 ms, 201 of 208 onsets were in time on virtual machines of four cores, and 386 of 416 on those of one; all within 540 ms. If the job never paused, 59 of 64 and 34 of 80 were, and the worst took 1.3 s. On one core the probes made healthy calls up to 1.06 times as long, and 1.05 to 1.13 at 0.1% loss everywhere, or 1.2 in its first seconds | [payload-as-evidence.md](payload-as-evidence.md#results) |
-| 8 | On 8, 32 and 128 machines of one core under load, 10 of 12, 10 of 12 and 14 of 24 onsets were in time, and all within 570 ms | [payload-as-evidence.md](payload-as-evidence.md#results) |
+| 8 | At 256 KiB every 20 ms, 201 of 208 onsets were in time on virtual machines of four cores, and 386 of 416 on those of one; all within 540 ms. If the job never paused, 59 of 64 and 34 of 80 were, and the worst took 1.3 s. On one core the probes made healthy calls up to 1.06 times as long, and 1.05 to 1.13 at 0.1% loss everywhere, or 1.2 in its first seconds | [payload-as-evidence.md](payload-as-evidence.md) |
+| 8 | On 8, 32 and 128 machines of one core under load, 10 of 12, 10 of 12 and 14 of 24 onsets were in time, and all within 570 ms | [payload-as-evidence.md](payload-as-evidence.md) |
 | 7 | With agents on separate machines, 4 of 600 onsets were late, by at most 30 ms. On 128 machines whose one core also ran their leaf's agent, 9 of 24 were, by up to 2.7 s, and one call in each of two runs overran its deadline by 2 s | [agent-counting.md](agent-counting.md#an-hour-on-separate-machines-and-a-larger-switch), [many-machines.md](many-machines.md#a-machine-that-falls-behind) |
 | 8 | On a link that a tenant fills 70% of the time, 0.5% took up to 451 ms. At 95% it took up to 1.8 s, and a dead link 277 ms | [host-detector.md](host-detector.md#a-tenant-in-the-hosts-own-queue) |
 | 8 | Beside their budget, the probes keep 200 ms of their time in hand for tests | [probe-budget.md](probe-budget.md) |

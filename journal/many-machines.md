@@ -41,7 +41,7 @@ shortly before.
 - **Gray links** are late in the detector and not in the gossip, which adds 5 to 45 ms as a rule. The probes' budget buys little evidence at these prices.
 - **With agents, on 64 machines,** 26 of 26 onsets were left within 149 ms, with no false reroute, and the partition and the loss of power ended in time. Each machine ran its own leaf, and so two agents. But that was before the re-plan's mend,
   when a lost NIC mostly cost 1.3 to 1.8 times, and two calls took 2.4 and 3.9 s for no reason that we found. **On 128 the run failed:** one machine stood still again and again, for up to 1 s, so every step failed in its name until the ranks gave up
-  joining. [The cause is below](#a-machine-that-falls-behind). Gray links have [later figures](payload-as-evidence.md#results) too.
+  joining. [The cause is below](#a-machine-that-falls-behind). Gray links have [later figures](payload-as-evidence.md) too.
 
 ## What grew with the job, and the mends
 

@@ -92,7 +92,7 @@ Segmentation offload is off, so that frames are lost singly, which is hard on TC
 On a quiet machine, at `b54506c` and with a timeout of 5 s, a kill cost 1.30 s against Gloo's 1.13, so the next all-reduce did not make it up. Timing the parts of a new quorum showed
 that 50 ms or more went to starting Python and importing the package, only to run the store. The store's process now loads the extension alone, and a quorum of two takes 19 ms, against Gloo's 20.
 That did not show in the result. At `48f59e9` a kill still cost 1.30 s against 1.16, and a pause 5.17 against 5.14, so **the aim of being no worse is missed for a kill.** The longest step is
-shorter than Gloo's in both cases (1,342 ms against 1,389, and 5,210 against 5,462), but the measure takes off one usual step, and Graywire's is about 115 ms shorter. [The README](../README.md#measured) has the other figures.
+shorter than Gloo's in both cases (1,342 ms against 1,389, and 5,210 against 5,462), but the measure takes off one usual step, and Graywire's is about 115 ms shorter. [performance.md](../docs/performance.md) has the other figures.
 
 Two things misled us. With the lighthouse's shortest wait, 100 ms, three replicas took turns in a quorum of two for ever. And two replicas step faster than three, which
 at first hid much of Gloo's loss, so a lost replica is now measured against the steps that follow it.

@@ -74,7 +74,7 @@ def simulated(_rounds: int) -> list[str]:
 
 
 TABLES = {
-    "hosts": ("README.md", between_hosts),
+    "hosts": ("docs/performance.md", between_hosts),
     "torchft": ("docs/performance.md", under_torchft),
     "simulated": ("docs/performance.md", simulated),
 }

@@ -2,7 +2,7 @@
 
 One file for each bug that has been found. It says how the bug showed, what caused it,
 how it was fixed, which test shows it and what the fix cost.
-[Known issues](../../README.md#known-issues) describes the open ones for users.
+[Known issues](../../docs/known-issues.md) describes the open ones for users.
 `scripts/bug-index` writes this page.
 
 ## Open

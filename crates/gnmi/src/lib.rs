@@ -1,5 +1,5 @@
 //! Judges the links of switches that run no agent, from the OpenConfig counters that they stream
-//! by gNMI. `docs/switches.md` is the manual, and `journal/gnmi.md` gives the reasons.
+//! by gNMI. `docs/internals/gnmi.md` is the manual, and `journal/gnmi.md` gives the reasons.
 //!
 //! ```text
 //!   switch --> subscribe --> Batch --> Rack --> frame errors -------------> Score --> Damping

@@ -26,7 +26,7 @@ fn patience(deadline: Duration) -> Duration {
     deadline - margin(deadline)
 }
 
-/// The same for a rank that has lately had to `wait` for a core, by limit 2 of `docs/guarantees.md`.
+/// The same for a rank that has lately had to `wait` for a core, by limit 2 of `docs/internals/limits.md`.
 /// A shortened deadline may have its own margin or keep the given one's, and the rank is held to
 /// whichever leaves it more time.
 fn starved_patience(deadline: Duration, wait: Duration) -> Duration {

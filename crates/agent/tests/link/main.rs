@@ -485,7 +485,7 @@ fn a_dead_link_stays_condemned_while_its_neighbour_is_away() {
     }
 }
 
-/// The derivation in `docs/agent.md`.
+/// The derivation in `docs/internals/agent.md`.
 #[test]
 fn false_alarms_of_4096_links_are_far_below_one_an_hour() {
     // The chance that a loss leads to `n` in one case, if each keeps it open for `frames` (Borel).

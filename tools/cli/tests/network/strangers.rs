@@ -1,4 +1,4 @@
-//! The table of "Strangers" in `docs/guarantees.md`, against someone who lacks the job's key.
+//! The table of "Strangers" in `docs/internals/limits.md`, against someone who lacks the job's key.
 //!
 //! Each cell has a test here, or else as follows.
 //!

@@ -24,7 +24,7 @@ pub use text::Text;
 /// A call that has waited this long is worth a word.
 const LONG_WAIT_MS: u64 = 1000;
 
-/// A running job, as `graywire status --json` prints it. The runbook explains each field.
+/// A running job, as `graywire status --json` prints it. `docs/internals/operations.md` has the fields.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     pub(crate) job: String,
