@@ -2,7 +2,7 @@
 
 Training runs on GPUs, and Graywire took only CPU tensors. On one H200 shared by three ranks with four NICs each, NCCL's own socket transport took a DDP step from
 101 ms to 516 (4,514 at worst) when one NIC lost 5%, and hung when it died. Through the plugin, and on CUDA tensors, the same model went on and ended with the
-weights of a fault-free run. [docs/accelerators.md](../docs/accelerators.md) says how to use both.
+weights of a fault-free run. [docs/gpus-and-rdma.md](../docs/gpus-and-rdma.md) says how to use both.
 
 ## The plugin has no job
 

@@ -131,3 +131,8 @@ A small call makes several launches, and is probably quicker by the host, but th
 | The same through faults | Not reached |
 
 No GPU could be had after that, so the present code has not run on one.
+
+## What crosses PCIe
+
+Among 2 servers of 8 ranks, with normally distributed `bf16`, each GPU moved 0.21 of the tensor to the host and 0.21 back. These are counts of bytes on the
+emulator, from the test `only_a_share_of_the_tensor_crosses_to_the_host_and_back`.

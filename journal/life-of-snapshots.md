@@ -58,3 +58,8 @@ of a virtual AMD EPYC whose other cores were busy. A snapshot is the median, ove
 
 The steps show how noisy this is. The comparison is also unfair to the newer code, whose extension was a development build, while the older was its release wheel. The causes were not timed apart.
 By default a dearer snapshot makes snapshots rarer, and so a replay longer.
+
+## The end of a step
+
+These figures stood in the documents until `b3ef519f`. One core digests 11 to 21 GB a second. With two ranks, a Llama of 25 MB and a log of 2,000 numbers, the end of a step of 250 ms
+took 6 ms: 3.7 for the digest, 1.6 for the all-reduce and 0.3 for `latest`. A model of 2 MB took 5.5 ms, so a step of under about 300 ms pays more than 3%.

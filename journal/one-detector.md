@@ -34,7 +34,24 @@ To stretch them on a network that loses 0.1% everywhere made 11 of 40 onsets lat
 
 ## Onsets on real processes
 
-[The table](../docs/networking.md#how-soon-it-acts) is from one run of 200 onsets a row, before the last two changes: that stalls count against the idle rate, and that one stall does not pass for a crowded machine.
+`benchmarks/direct-links/measure.py` times each onset until the last rank has left the link, and calls over 200 ms late. These are four namespaces of two NICs, on eight virtual cores of an AMD EPYC. No healthy link was left.
+
+| The job | The loss | Late | Median | A NIC's share of a core |
+|---|---|--:|--:|--:|
+| Idle | 0.5% | **7 of 200** | 73 ms | 6.0% |
+| Four idle jobs, of four ranks a machine | 0.5% | **4 of 147** | 72 | 7.6% |
+| Idle, and the link's owner is paused at the onset | 0.5% | **9 of 200** | 88 | 6.1% |
+| 0.8 MB every 50 ms | 0.5% | **5 of 200** | 65 | |
+| 1 MiB, and 4 MiB, with no pause | 0.5% | 0 of 400 | 39 | |
+| 4 KiB with no pause | 0.5% | **2 of 180** | 67 | |
+| 1 MiB with no pause | 30% | 0 of 200 | 39 | |
+| The same | 0.5% of large frames | 1 of 200 | 60 | |
+| The same | All large frames | 0 of 200 | 42 | |
+| 0.8 MB every 50 ms, which is too few frames | 0.5% of large frames | **38 of 200** | 133 | |
+
+The bold rows miss the aim of 1 in 100. The virtual machine's host was busy, and in its worst run 1 idle onset in 8 was late.
+
+That table is from one run of 200 onsets a row, before the last two changes: that stalls count against the idle rate, and that one stall does not pass for a crowded machine.
 Its row for 4 KiB is from after them. Before, that row had 7 of 200 late, by up to 594 ms, and after, 2 of 180, by up to 207.
 
 No quiet machine was to be had. So each run here gives how long its virtual cores waited for the host's, against how long they ran. Rows of the last two runs ran side by side.

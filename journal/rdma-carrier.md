@@ -95,7 +95,7 @@ With half of the machine's time stolen, probes took three minutes to bring a men
 
 ## A second look
 
-The host gave the machine half to two thirds of its time. [The figures](../docs/rdma.md#what-has-been-measured) are with detection off, where the emulator leaves something to see.
+The host gave the machine half to two thirds of its time. [The figures](#the-figures-of-the-release) are with detection off, where the emulator leaves something to see.
 
 | Target | |
 |---|---|
@@ -186,3 +186,31 @@ Runs 240 and 347 were under way when the campaign was stopped. Run 240's calls w
 
 Two faults of QEMU 7.2's emulation killed guests. With two processors, a kernel met a stale `int3` while it patched its own code at boot, so tests have one processor a host.
 Then a kernel had a double fault just after a `cmpxchg16b`, with part of a pointer in its flags. QEMU's helper for that instruction seems to read flags that have not been brought up to date, so guests' kernels are told not to use it.
+
+## The figures of the release
+
+These stood in the documents until `b3ef519f`.
+
+These are of two emulated hosts with four Soft-RoCE NICs each, on three cores of a busy machine. Emulated processors are the limit there, and a run with no fault
+varies by a factor of two. So only the stalls are evidence. Settings are the defaults, and timing begins with the loss, so it includes the probes that name the link.
+
+| Median all-reduce of 4 MiB in each of five rounds, in ms (`gray.sh`) | Four NICs | Three NICs | Four, of which one loses 0.5% |
+|---|--:|--:|--:|
+| Graywire, 13 calls | 672; 311; 479; 453; 1,306 | 481; 283; 476; 373; 761 | 467; 494; 623; 613; 1,109 |
+| Open MPI 4.1 on UCX 1.13, 4 calls | 152; 147; 153; 170; 276 | | 2,798; 3,422; 2,852; 3,388; 1,849 |
+
+In the median round, the gray link's calls took 1.46 times as long as those on three NICs, and 0.18 of Open MPI's time. The link was named in every round.
+Payload leaves it within two calls. Its probes go on, at about 1,700 packets a second, and take the emulated processors' time.
+
+| The longest of twenty calls of up to 256 KiB, in ms, in 20 trials (`dead.sh`) | Median | Least | Most |
+|---|--:|--:|--:|
+| With no fault | 76 | 36 | 134 |
+| When a NIC dies | 123 | 76 | 180 |
+| With no fault, on later code and crowded cores | 203 | 125 | 368 |
+| When a NIC dies there | 309 | 135 | 490 |
+
+The median all-reduce of those jobs took 58 ms, and 121 on the crowded cores. The NIC's own timer is 1,074 ms.
+
+Jobs that make every kind of call through one fault each have had exact sums and one outcome in all 285 runs that ended. Of those, 85 were on one commit, and the rest on several earlier ones.
+
+In a broadcast among three hosts on a trusted fabric, 33.2 MB of 33.6 were forwarded by RDMA, and none of those was copied. The rest went by UDP.

@@ -10,7 +10,7 @@ Thirteen wrong sums were then found, most with default settings and status 0. In
 - Some things were never compared: the program at PyTorch's store, the number of earlier jobs, and the agent.
 - An inferred clue was part of the name, so that a harmless difference, such as a profiler on one rank, split a job.
 
-The rule that replaced this is in [launching.md](../docs/launching.md#who-is-in-a-job). `Origin` and `Turn` hold its comparisons, once, for both stores.
+The rule that replaced this is in [identity.md](../docs/internals/identity.md#who-is-in-a-job). `Origin` and `Turn` hold its comparisons, once, for both stores.
 `python/tests/launchers.py` is its table: six launchers and two interfaces.
 
 ## Programs

@@ -8,7 +8,7 @@
 
 **Cause.** A step's digest left those out, and stayed on its own host. The other slices of a large tensor were left out too: a change to one element of 64 MiB was noticed only in the replay of step 12. So the rule held for what was digested, and not for all of `state`.
 
-**Fix.** The digest now has [all that can be read without a `state_dict`](../../docs/training.md#what-a-replay-compares). It looks into objects with the snapshots' own inspector, so it demands nothing that the first replayed step did not. Optimizers' state and long containers are whole if that fits, and otherwise sliced. The ranks sum their digests in each step, so a lost host takes none with it.
+**Fix.** The digest now has [all that can be read without a `state_dict`](../../docs/internals/train.md#what-a-replay-compares). It looks into objects with the snapshots' own inspector, so it demands nothing that the first replayed step did not. Optimizers' state and long containers are whole if that fits, and otherwise sliced. The ranks sum their digests in each step, so a lost host takes none with it.
 
 Left: the other slices. A digest that notices any change must read every byte after every step, since a step that has ended may be the last. In a release build one core hashes at 74 to 89% of the rate at which it merely sums the same 128 MiB, which was 12 to 24 GB a second, so no hash can be much quicker. The Llama of 130 MB has 390 MB with its moments. Even the best sum would take 16 ms, which is 5.5% of its step of 16 tokens. A sparse embedding has no bound at all.
 The native digest of those 390 MB was then timed, for 31 linear layers under AdamW on one thread: 22 ms, which is 10.5%, 2.7% and 0.9% of steps of 16, 256 and 1,024 rows. Slices are already dropped once a whole digest takes 1%. To copy the state took 38 ms.

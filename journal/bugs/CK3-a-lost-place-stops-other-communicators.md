@@ -9,7 +9,7 @@
 **Cause.** A shrink left a member behind in the count, and so fenced until a resync. It then made a call on the whole job. Since `92a8d4a8` each communicator of such a caller needs a step,
 as it cannot know where the others are. The judge allowed that error only after a replacement, and the suite's 200 seeds of that family never met it.
 
-**Fix.** [The manual](../../docs/python.md#subgroups-and-messages) has the exception. The judge also allows the error in a shrunk communicator in which a member is fenced, until its next resync.
+**Fix.** [The rules](../../docs/internals/calls.md#errors-across-communicators) has the exception. The judge also allows the error in a shrunk communicator in which a member is fenced, until its next resync.
 That covers 11 of the 12 seeds that showed it. In 721084 no call in the shrunk communicator was fenced, so the campaign still reports that one; the rule was not widened for it.
 The outside check is unchanged. It judges each communicator by itself, so it may report this under D77.
 

@@ -16,8 +16,8 @@
 //! ```
 //!
 //! The protocol is [`graywire_engine::Engine`], which does no I/O. This crate gives it a clock, a
-//! socket, shared memory and the store, and runs it on a thread of its own. `docs/library.md` lists the
-//! environment variables and the footguns.
+//! socket, shared memory and the store, and runs it on a thread of its own. `docs/rust.md` is the guide, and
+//! `docs/settings.md` lists the environment variables.
 
 mod borrowed;
 mod buffers;
@@ -82,5 +82,5 @@ pub mod fuzz {
 
 /// Has the guide's example compiled with the tests.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/library.md")]
+#[doc = include_str!("../../../docs/rust.md")]
 struct Guide;

@@ -1,7 +1,7 @@
 //! One rank of a job that makes all-reduces with the released `libnccl`, and checks every sum.
 //!
 //! NCCL's bootstrap, topology search, tuning, proxy and network transport are its own. CUDA and the
-//! kernel are stand-ins, so no GPU is needed. `docs/nccl.md` says what that cannot show.
+//! kernel are stand-ins, so no GPU is needed. `docs/internals/plugin.md` says what that cannot show.
 //!
 //! It is a library that `real_nccl.py` has Python call, since only Python can load the wheel's plugin.
 //!

@@ -1,4 +1,4 @@
-"""One host's launcher. See docs/run.md."""
+"""One host's launcher. See docs/launching.md."""
 
 import argparse
 import contextlib

@@ -1,7 +1,7 @@
 """A run's private directory on one host, which has a folder for each process and lineage.
 
 A lineage is the snapshots that one call of ``train`` has made since it last ran ``start``, through
-any number of restarts. docs/snapshots.md has the layout, and says when a directory is erased.
+any number of restarts. docs/internals/snapshots.md has the layout, and says when a directory is erased.
 """
 
 import contextlib

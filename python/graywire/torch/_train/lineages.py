@@ -1,7 +1,8 @@
 """Finds the run's snapshots on all hosts, and says which of them may be this call's.
 
-A living rank knows its own lineages. Any other was left by an earlier process, and docs/snapshots.md
-gives the rules by which a call may take it. Every rank draws the same conclusions from the same lists.
+A living rank knows its own lineages. Any other was left by an earlier process, and
+docs/internals/snapshots.md gives the rules by which a call may take it. Every rank draws the same
+conclusions from the same lists.
 """
 
 import enum
