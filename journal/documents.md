@@ -62,3 +62,59 @@ A veth has no FCS, so the wire diverts the frames that it corrupts to another de
 
 Frame errors need frames. In simulation, the worst of 201 onsets under steady traffic took under 3 s from 10,000 frames a second up, 3.6 s at 4,000, and 9.2 s at 1,000. An idle link shows nothing.
 Outside simulation, no watcher has had more than one switch, of six ports. [The journal](gnmi.md) has the designs that failed.
+
+### Large jobs
+
+Servers of 8 real ranks have run as 512 network namespaces on 32 virtual machines of 8 cores, and as 500 separate virtual machines of one core (four for the first). They summed 64 KiB every 1.2 s over two NICs each, with default timers and a deadline of 5 s.
+The machines' traffic went through tunnels on the same cores, and their speeds differ, so the times say little about real servers. No result was wrong, and no outcome was split.
+
+| | Aim | 4,096 ranks in namespaces, with the detector off | 4,000 on separate machines, with every detector on |
+|---|---|---|---|
+| The machines' own echoes: median; longest | | 2 ms; 0.6 s | 4 to 27 ms; 1.1 s |
+| Start-up, in 11 and 12 jobs | 3 s | 0.7 to 1.5 s | 1.6 to 2.2 s |
+| The store's bytes in it | 20 MB | 10 MB | 11 MB |
+| Steps that failed with no fault | None | None | None |
+| Lost servers with one outcome, in time, rightly named, and nobody else fenced | All | 30 of 30 | 30 of 30 |
+| From a server's restart to a good step, 20 times | 1.5 s | 0.7 to 1.4 s | **2.2 to 3.7 s** |
+| A shrink, from the last rank's call, 10 times | 1 s | 0.2 to 0.5 s | 0.4 to 0.8 s |
+| The most frames that a rank sent in a loss and its recovery | 1,500 | 700 | 670 |
+| The most packets in a second to the silent server | 2,000 | 830, or 1,440 if it had the store | **1,540 to 3,080,** with the probes |
+| Gray links that every rank had left within 200 ms; the slowest | All | **6 of 10;** 248 ms | **1 of 10;** 737 ms |
+| The same for dead links | All | **9 of 10;** 227 ms | **1 of 10;** 493 ms |
+
+The lost servers include the root's and all eight witnesses'. In the last two rows only six of the namespaces watched their links, and those jobs took 2.7 s to start. The median rank always left the link within 200 ms.
+
+**Slower hosts fail.** With 34 ranks to a core, one set of 16 machines failed steps with no fault, and named ranks of its slowest hosts.
+
+Under PyTorch, 1,024 ranks had joined 0.8 to 0.9 s after the last called `init_process_group`, and had a `DeviceMesh` of 128 by 8 within 0.2 s more. [The journal](real-ranks-at-size.md) has every run.
+
+The next figures are simulated, in [`lost-server.toml`](../scenarios/direct/lost-server.toml): servers of 8 ranks that share 8 NICs, hosts that take 25 µs over a packet, a deadline of 5 s, and the hosts' detector off.
+One server is cut off and killed, and restarted 6 s later. Each is one run, and a frame counts at both ends.
+
+    cargo run --release -p graywire-sim --example traffic scenarios/direct/lost-server.toml 6400ms,8s fabric.servers=512
+
+| | 1,024 ranks | 4,096 |
+|---|--:|--:|
+| From the restart to a good step, with 0.2 s of computing | 0.4 s | 0.5 s |
+| The busiest rank's frames in the failure | 980 | 1,450 |
+| And in the recovery, with the step after it | 1,260 | 1,260 |
+
+A shrink of 4,096 ranks takes 0.1 s, and 430 frames at the busiest rank (give `5400ms,shrink`). Larger jobs fit only with one socket for each rank (add `fabric.shared_nics=false`):
+
+| | Aim | 1,024 ranks | 2,048 | 4,096 | 8,192 | 16,384 |
+|---|--:|--:|--:|--:|--:|--:|
+| From the restart to a good step | 1.5 s | 0.4 s | 0.5 s | 0.5 s | 0.8 s | 1.3 s |
+| The busiest rank's frames in the failure | 1.3 times the last | 931 | 963 | **1,322** | 1,058 | 1,104 |
+| And in the recovery | The same | 1,012 | 1,035 | 1,246 | **1,799** | 1,914 |
+| The most packets in a second to the silent server | 2,000 | 1,601 | 1,634 | 1,883 | 1,990 | **2,079** |
+
+At each size every other rank named the lost server in time. The largest run takes 7 minutes of a core, and ends before the step after the recovery. The simulator leaves out the roster and the store's connections.
+
+### The comparison of designs, on real processes
+
+The whole comparison was also run as real processes, on a version before the present scheduler (`git show 1d0dd26:docs/comparison/processes/README.md`), each seed on its own machine of 8 cores. That is too few:
+226 of the 279 runs kept up, the twin took about 66 ms where the simulator takes 43, and runs that are alike differ by a fifth. Nine runs with one
+lossy link were over P3's 15%, at up to 1.30, and five took over 200 ms to find loss in bursts. So it cannot rank designs that are close.
+
+What it does confirm: the switch finds 0.5% in 43 ms against the hosts' 55 to 68, and a faulty leaf in
+half their time; and the threshold raises false alarms under congestion, and then costs 1.4 to 1.5 with its one backup NIC.
