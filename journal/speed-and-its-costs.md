@@ -165,6 +165,7 @@ With the dead NIC, all four stalled in all six rounds. The README and the next t
 ### Recovery under the launcher
 
 `benchmarks/hsdp/recovery.py faults --count 1` and `cost --count 30`, in the same rounds. Every step of every rank left the plain loop's weights. Bold figures miss their aim.
+The job is a Llama of two layers under HSDP, on two hosts of two ranks and a spare, all on loopback. A rank has 195 MB of state, and `every` is the default.
 The last column is the first measurement, of an earlier build on three busy cores, with `faults --count 2` and `cost --count 50`.
 
 | | Aim | Before | After | At first |
