@@ -2156,3 +2156,8 @@ Wholly new tests were mostly not read, nor was the fabric's new wire beyond its 
 ## With the sparing of slow servers undone
 
 `4b7e8465` gives P4, the judge's count of false reroutes and its tests their earlier text, byte for byte. `a_slow_server_only_gives_its_input_and_takes_the_result` and the tests in `laggards.rs` went with the design. Not yet read by another.
+
+## A case that PyTorch 2.8 cannot make
+
+`test_bad_input_is_named_and_loses_nothing` gives `use_collectives=False` to `dcp.save` only from PyTorch 2.9 on. On 2.8 there is no such argument, and Python refuses it by name. The test had not got that far there: it failed on the case before, which is now mended in the `Writer`. On later releases it is unchanged.
+`test_the_sick_rank_is_named` has one more case, and each case's model has a hook that adds zeros to a gradient. Not yet read by another.

@@ -340,9 +340,10 @@ def test_bad_input_is_named_and_loses_nothing(site):
             ("same folder", lambda: site.save(3, folder=site.path / str(rank))),
             ("same folder and `disk`", lambda: site.save(3, disk=rank)),
             ("same `process_group`", lambda: save(no_dist=True)),
-            ("use_collectives", lambda: save(use_collectives=False)),
             ("no checkpoint in", lambda: dcp.load(state, storage_reader=Reader(site.path / "no"))),
         ]
+        if torch.__version__ >= "2.9":
+            cases.append(("use_collectives", lambda: save(use_collectives=False)))
         for words, action in cases:
             with pytest.raises((CheckpointException, ValueError), match=words):
                 action()

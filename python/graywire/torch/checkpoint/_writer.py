@@ -6,6 +6,7 @@ import dataclasses
 import logging
 import os
 import secrets
+import sys
 import threading
 import types
 from pathlib import Path
@@ -46,6 +47,11 @@ def kept(metadata: Metadata) -> Kept:
     if _KEPT not in vars(metadata):
         raise TypeError("kept() takes the result of a save with Graywire's Writer")
     return Kept(*vars(metadata)[_KEPT])
+
+
+def _check_group(is_same: bool) -> None:
+    if not is_same:
+        raise ValueError("give the Writer the same `process_group` as the save")
 
 
 class _Order(NamedTuple):
@@ -92,14 +98,17 @@ class Writer(FileSystemWriter):
     def prepare_local_plan(self, plan: SavePlan) -> SavePlan:
         if not getattr(self, "use_collectives", True):
             raise ValueError("Graywire's Writer cannot save with use_collectives=False")
+        # A planner that misses some ranks' shards may refuse first, and say only that its plan is
+        # invalid. No method is told of the save's group before that.
+        if saving := sys._getframe(1).f_locals.get("distW"):
+            _check_group(Ranks(self.process_group).size == saving.get_world_size())
         _thread.writer = copy.copy(self)
         _thread.writer._begin()
         return plan
 
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
         ranks = _thread.writer._ranks
-        if (ranks.rank, ranks.size) != (0, len(plans)):
-            raise ValueError("give the Writer the same `process_group` as the save")
+        _check_group((ranks.rank, ranks.size) == (0, len(plans)))
         return plans
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
