@@ -1,8 +1,9 @@
 """A named run's snapshots from an earlier release open whole.
 
 `python test_snapshot_format.py VERSION`, with that release installed, makes a file of `stored/`.
-Version 1's is from 7c2265bb, and version 2's from 7b8df9d9. The steps' arithmetic is exact, so every
-processor gives the same bits.
+Version 1's is from 7c2265bb, and version 2's from 7b8df9d9. `2b` is from b3ef519f, which keeps the
+steps' digests beside the same records. The steps' arithmetic is exact, so every processor gives the
+same bits.
 """
 
 import contextlib
@@ -34,7 +35,7 @@ from graywire.torch._train.state import State
 
 STORED, STEPS = Path(__file__).with_name("stored"), 14
 #: Version 2 lists the attributes of PyTorch's objects, which its releases before 2.16 do not all have.
-VERSIONS = [1, 2] if torch.__version__ >= "2.16" else [1]
+VERSIONS = [1, 2, "2b"] if torch.__version__ >= "2.16" else [1]
 
 
 def builder(mesh, seen, stops=()):
