@@ -61,5 +61,18 @@ A lane whose check has waited out a pause is that patient for its next hundred m
 | A device that has been reset | It is opened again. Soft-RoCE cannot be removed while it is open, so the test makes its descriptors answer `EIO` |
 | Port events | Not read. A lane stalls within 4 ms, and the interface's carrier is already a verdict |
 | ECE | Not built. Nothing here could run it |
-| `maxRecvs` of 8 | Not built. NCCL wants it to spare queue pairs, and here all of a session's connections share one already. Each tag would have to be a stream of its own |
+| `maxRecvs` of 8 | Not built: see below |
 | A flush by reading back through the NIC | Not built. It must go by whichever NICs wrote the message, one of which may since have died, and only a GPU can show that it works. H100s ask for no flush. Others still block in the driver's |
+
+## Why `maxRecvs` stays 1
+
+This is from NCCL's `src/transport/net.cc` at `351f33fd`. Nothing was run.
+
+| | |
+|---|---|
+| What uses it | Only connections that are `shared` (lines 301, 882 and 1070), which are those of `ncclSend` and `ncclRecv`, and so of all-to-all. A ring's or a tree's never are, so no all-reduce, all-gather or reduce-scatter would change |
+| What it gains | Up to eight local ranks that send through one proxy share one connection, and their receives one grant. NCCL wants that to spare queue pairs. Here all of a session's connections share one already, so only some grants would be saved |
+| What it takes | A group's sends come in any order, and are matched by tag. Here a message is matched by its number in its connection, in pieces, announcements and early grants alike. With one stream a send whose tag is not next would block the others, so each tag needs a stream, a window and a close of its own, in all three |
+| What could test it | The stand-in for the GPU plays only the ring's all-reduce. The released NCCL would never make a grouped receive under it, so it would first need the kernel of sends and receives |
+
+A mistake would put one rank's bytes in another's buffer, on a path that no test of the real library reaches. With 1, NCCL gives each pair its own connection, which is right and only uses more of them.
