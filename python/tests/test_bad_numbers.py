@@ -38,6 +38,7 @@ def named(status):
     ("fault", "found"),
     [
         ("nan", ("not_finite", 2, 5, True)),
+        ("lone", ("not_finite", 2, 5, True)),
         ("overflow", ("not_finite", 2, 5, False)),
         ("huge", ("huge", 2, 5, False)),
         ("flip", ("replica_differs", 2, 8, True)),
@@ -49,9 +50,13 @@ def test_the_sick_rank_is_named(job, tmp_path, fault, found):
         model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(256, 256))
         optimizer = torch.optim.SGD(model.parameters(), lr=1e-6 if fault == "huge" else 0.1)
         torch.manual_seed(rank := dist.get_rank())
+        # No sample reads this element.
+        poison = torch.zeros(256, 256)
+        model.module.weight.register_hook(lambda it: it + poison)
 
         def step(n):
             is_ill = (rank, n) == (2, 5)
+            poison[100, 100] = torch.nan if is_ill and fault == "lone" else 0
             factor = {"nan": torch.nan, "overflow": torch.inf, "huge": 1e6}.get(fault, 1)
             (model(torch.randn(8, 256)).square().mean() * (factor if is_ill else 1)).backward()
             if (fault, n) != ("overflow", 5):
@@ -60,7 +65,7 @@ def test_the_sick_rank_is_named(job, tmp_path, fault, found):
             if is_ill and fault == "flip":
                 model.module.weight.data.view(torch.int32)[0, 0] ^= 1 << 20
 
-        return graywire.torch.Run(step, dict(model=model, optimizer=optimizer))
+        return graywire.torch.Run(step, dict(model=model, optimizer=optimizer, poison=poison))
 
     def main():
         graywire.torch.init_process_group()

@@ -1,12 +1,13 @@
 //! Finds the rank that first sent a NaN, an infinity, or values far beyond the others'.
 //!
 //! Bad numbers reach every rank within a step, so it matters only who had them first. Each rank notes
-//! the *spells* in which its own inputs to sums were bad, and an operator compares their beginnings.
+//! the *spells* in which it saw bad inputs, and an operator compares their beginnings. A rank samples
+//! its own inputs, and its sums find every NaN and infinity in those that it adds, whoever sent them.
 //! Nothing travels between ranks. See `journal/bad-numbers.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use graywire_engine::GroupId;
+use graywire_engine::{GroupId, RankRuns};
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 const MOST_SPELLS: usize = 4;
 /// A program may make calls of any number of sizes.
 const MOST_SERIES: usize = 256;
+/// So many calls are remembered, since their sums may yet find something.
+const MOST_OPEN_CALLS: usize = 1024;
 /// A spell ends after so many sound calls like its last bad one, or once so many would have been due.
 const SOUND_CALLS: u32 = 16;
 /// By how many other calls the next such call may be overdue, and the spell still be called lasting.
@@ -54,8 +57,8 @@ pub enum Badness {
     Huge,
 }
 
-/// A run of calls in which a rank's inputs were bad.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// A run of calls in which a rank saw bad inputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spell {
     /// How.
     pub kind: Badness,
@@ -66,6 +69,12 @@ pub struct Spell {
     bytes: u64,
     /// Its label.
     pub step: u64,
+    /// Whose inputs to it the rank's sums found bad.
+    #[serde(default)]
+    senders: RankRuns,
+    /// Whether the sums found it, and the sample did not.
+    #[serde(default)]
+    is_sample_sound: bool,
     /// By how many powers of two it was larger than usual.
     pub rise: f32,
     /// When it was made.
@@ -95,6 +104,8 @@ struct Seen {
     input: Contribution,
     /// How many calls the rank has made since the last of the same series, or 1 for the first.
     period: u64,
+    /// Which of all the rank's calls it was.
+    count: u64,
 }
 
 /// What has followed the last bad call.
@@ -102,6 +113,8 @@ struct Seen {
 struct Since {
     series: Series,
     period: u64,
+    /// Which of all the rank's calls it was.
+    count: u64,
     like_calls: u32,
     calls: u64,
 }
@@ -111,6 +124,8 @@ struct Spells {
     all: VecDeque<Spell>,
     /// `None` unless the last of them goes on.
     since: Option<Since>,
+    /// Which of all the rank's calls began the last of them.
+    first: u64,
 }
 
 /// Follows one rank's inputs.
@@ -118,6 +133,8 @@ struct Spells {
 pub struct NumberMeter {
     usual: BTreeMap<Series, Usual>,
     calls: u64,
+    /// The latest calls.
+    recent: VecDeque<Seen>,
     not_finite: Spells,
     huge: Spells,
 }
@@ -127,9 +144,21 @@ impl NumberMeter {
     pub fn handle_call(&mut self, at: Time, input: Contribution) {
         let is_not_finite = input.exponent == f32::INFINITY;
         let (rise, period) = self.compare(input);
-        let seen = Seen { at, input, period };
+        let seen = Seen { at, input, period, count: self.calls };
+        if self.recent.len() == MOST_OPEN_CALLS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(seen);
         self.not_finite.note(seen, is_not_finite.then_some((Badness::NotFinite, 0.0)));
         self.huge.note(seen, (rise >= NOTED_RISE).then_some((Badness::Huge, rise)));
+    }
+
+    /// Takes the ranks in whose inputs to an earlier call this rank's sums have met a NaN or an infinity.
+    pub fn handle_not_finite(&mut self, group: GroupId, place: u64, senders: &RankRuns) {
+        let is_it = |it: &&Seen| (it.input.group, it.input.place) == (group, place);
+        if let Some(&seen) = self.recent.iter().rev().find(is_it) {
+            self.not_finite.amend(seen, senders);
+        }
     }
 
     /// The last few of each kind, the oldest first, that began `before` then.
@@ -139,7 +168,7 @@ impl NumberMeter {
             .iter()
             .chain(&self.huge.all)
             .filter(move |it| it.began < before)
-            .copied()
+            .cloned()
     }
 
     /// Returns its rise and its period.
@@ -162,8 +191,30 @@ impl NumberMeter {
     }
 }
 
+impl Spell {
+    /// The ranks whose inputs to its first call were bad, as far as the one that noted it knows.
+    fn senders(&self, witness: Rank) -> impl Iterator<Item = Rank> {
+        self.senders.iter().chain((!self.is_sample_sound).then_some(witness))
+    }
+}
+
 impl Spells {
-    fn note(&mut self, Seen { at, input, period }: Seen, bad: Option<(Badness, f32)>) {
+    /// Takes what a call's sums have found. Later calls may have been noted since it was made.
+    fn amend(&mut self, seen: Seen, senders: &RankRuns) {
+        let later = self.since.filter(|it| it.count > seen.count);
+        // The samples of the calls that followed may have begun a spell that is really this call's.
+        if self.since.is_some() && self.first > seen.count {
+            (_, self.since) = (self.all.pop_back(), None);
+        }
+        self.note(seen, Some((Badness::NotFinite, 0.0)));
+        self.since = later.or(self.since);
+        if let Some(spell) = self.all.back_mut().filter(|_| self.first == seen.count) {
+            spell.senders = senders.clone();
+            spell.is_sample_sound = seen.input.exponent != f32::INFINITY;
+        }
+    }
+
+    fn note(&mut self, Seen { at, input, period, count }: Seen, bad: Option<(Badness, f32)>) {
         let Contribution { group, place, step, bytes, .. } = input;
         if let (Some((kind, rise)), None) = (bad, self.since) {
             if self.all.len() == MOST_SPELLS {
@@ -176,14 +227,18 @@ impl Spells {
                 place,
                 bytes,
                 step,
+                senders: RankRuns::default(),
+                is_sample_sound: false,
                 rise,
                 began,
                 ended,
                 is_lasting,
             });
+            self.first = count;
         }
         if bad.is_some() {
-            self.since = Some(Since { series: (group, bytes), period, like_calls: 0, calls: 0 });
+            self.since =
+                Some(Since { series: (group, bytes), period, count, like_calls: 0, calls: 0 });
         } else if let Some(since) = &mut self.since {
             since.like_calls += u32::from(since.series == (group, bytes));
             since.calls += 1;
@@ -211,7 +266,8 @@ pub struct Source {
 pub fn source_of(kind: Badness, ranks: &[(Rank, Vec<Spell>)], size: usize) -> Option<Source> {
     let (mut spells, mut forgotten_until) = (Vec::new(), None);
     for (rank, all) in ranks {
-        let own = Vec::from_iter(all.iter().filter(|it| it.kind == kind).map(|it| (*rank, *it)));
+        let own =
+            Vec::from_iter(all.iter().filter(|it| it.kind == kind).map(|it| (*rank, it.clone())));
         if own.len() >= MOST_SPELLS {
             forgotten_until = forgotten_until.max(own[0].1.ended);
         }
@@ -232,11 +288,13 @@ fn first_of(spells: &[(Rank, Spell)], unknown: usize, size: usize) -> Option<Sou
     // Within a communicator the count of calls orders them, however the ranks' clocks were read.
     let group = spells.first()?.1.group;
     let first =
-        spells.iter().map(|it| it.1).filter(|it| it.group == group).min_by_key(|it| it.place)?;
+        spells.iter().map(|it| &it.1).filter(|it| it.group == group).min_by_key(|it| it.place)?;
     let alike = spells.iter().filter(|it| (it.1.place, it.1.bytes) == (first.place, first.bytes));
     let most = alike.clone().map(|it| it.1.rise).fold(0.0, f32::max);
-    let mut ranks = Vec::from_iter(alike.filter(|it| it.1.rise > most - NOTED_RISE).copied());
-    ranks.sort_by_key(|it| it.0);
+    let worst = alike.filter(|it| it.1.rise > most - NOTED_RISE);
+    let senders = worst.flat_map(|(witness, it)| it.senders(*witness).map(move |rank| (rank, it)));
+    let senders = BTreeMap::from_iter(senders);
+    let ranks = Vec::from_iter(senders.into_iter().map(|(rank, it)| (rank, it.clone())));
     let is_grave = first.kind == Badness::NotFinite || most >= NAMED_RISE;
     let is_lasting = spells.iter().any(|it| it.1.is_lasting);
     (is_grave && 2 * (ranks.len() + unknown) <= size).then_some(Source { ranks, is_lasting })

@@ -12,7 +12,7 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -20,6 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use graywire_sum::copy_past_cache;
 use graywire_transport::Block;
+use graywire_wire::Rank;
 
 use crate::buffers::Buffers;
 pub use crate::buffers::Pieces;
@@ -64,6 +65,8 @@ struct State {
     is_touched: bool,
     /// While there are any, no more of the result is written, and the buffers stay.
     halts: usize,
+    /// The ranks in whose inputs this rank's sums have met a NaN or an infinity.
+    not_finite: BTreeSet<Rank>,
 }
 
 #[derive(Clone, Copy)]
@@ -128,6 +131,7 @@ impl Loan {
             overwritten: BTreeMap::new(),
             is_touched: false,
             halts: 0,
+            not_finite: BTreeSet::new(),
         };
         let claim = Claim(Arc::new(Mutex::new(state)));
         if buffers.as_shared().is_none() && buffers.device().is_none() {
@@ -192,6 +196,11 @@ impl Loan {
         state.buffers.iter().for_each(|it| it.keep_result(&mut result));
         (state.phase, state.unwritten) = (Phase::Committed, result);
         std::mem::take(&mut state.originals)
+    }
+
+    /// The ranks in whose inputs this rank's sums have met a NaN or an infinity.
+    pub fn take_not_finite(&self) -> BTreeSet<Rank> {
+        std::mem::take(&mut self.claim.state().not_finite)
     }
 
     /// Puts the block in which a committed result was gathered in place of a shared buffer's.
@@ -297,6 +306,10 @@ impl Claim {
         unsafe { input.put(offset, piece) };
         self.state().overwriters -= 1;
         true
+    }
+
+    pub(crate) fn note_not_finite(&self, ranks: impl Iterator<Item = Rank>) {
+        self.state().not_finite.extend(ranks);
     }
 
     /// Takes about `bytes` of the committed result, if any is left and the input is no longer read.

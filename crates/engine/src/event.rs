@@ -43,6 +43,8 @@ pub enum Event {
     NoCleanPath { server: u32 },
     /// A send or a receive has timed out here. Nobody votes on those, so ranks may differ on why.
     TimedOut { cause: Cause },
+    /// In the call at this `place`, this rank's sums met a NaN or an infinity in the inputs of these `senders`.
+    NotFinite { group: GroupId, place: u64, senders: RankRuns },
 }
 
 /// One engine's state, for an operator.
@@ -88,6 +90,11 @@ pub struct Snapshot {
 pub struct RankRuns(Vec<(Rank, Rank, u32)>);
 
 impl RankRuns {
+    /// Each of them, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Rank> {
+        self.0.iter().flat_map(|&(first, last, stride)| (first..=last).step_by(stride.max(1) as _))
+    }
+
     /// Whether `rank` is one of them.
     pub fn contains(&self, rank: Rank) -> bool {
         self.0.iter().any(|&(first, last, stride)| {

@@ -102,7 +102,7 @@ impl Compute for Gpu {
         }
         match self.locate(&job) {
             Ok(places) => self.send(now, Task::Make(job.into(), places)),
-            Err(halt) => return Some(Finished { id: job.id, outcome: Err(halt) }),
+            Err(halt) => return Some(Finished::new(job.id, Err(halt))),
         }
         None
     }

@@ -205,7 +205,7 @@ impl Runner {
                     (job, Some(Ok(Product { bytes, partial })))
                 }
             };
-            let finished = outcome.map(|outcome| Finished { id: job.id, outcome });
+            let finished = outcome.map(|outcome| Finished::new(job.id, outcome));
             drop(job);
             let _ = self.replies.send(finished.map_or(Reply::Nothing, Reply::Finished));
         }

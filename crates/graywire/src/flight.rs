@@ -195,6 +195,9 @@ impl Recorder {
                 }
             }
             Event::Called { bytes, .. } => self.pace.handle_call(at, *bytes, tally.busy),
+            Event::NotFinite { group, place, senders } => {
+                self.numbers.handle_not_finite(*group, *place, senders)
+            }
             Event::Replanned { .. } => tally.replans += 1,
             Event::Fenced { .. } => tally.fencings += 1,
             Event::Excluded { link } if self.links.contains(link) => {

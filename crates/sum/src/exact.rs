@@ -12,7 +12,8 @@ use crate::expansion::Expansion;
 use crate::round::{GIANT_SCALE, MAX_QUICK_DIVISOR, round};
 use crate::short::{self, ShortSums, Terms};
 use crate::writer::{self, Writer};
-use crate::{Isa, Malformed, Operand, Packing, doubts, estimate, kernel, layer};
+use crate::{Combined, Dtype, Isa, Malformed, Operand, Packing};
+use crate::{doubts, estimate, finite, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
@@ -29,14 +30,20 @@ pub fn combine<T: Float>(
     operands: &[Operand<'_>],
     elements: usize,
     out: &mut [u8],
-) -> Result<usize, Malformed> {
+) -> Result<Combined, Malformed> {
     // An expansion adds longer lists in groups, and so might have other layers.
     let mut reduce =
         Accumulator::<T>::new(isa, operands, elements, operands.len() <= kernel::GROUP);
     let mut writer = Writer::new(isa, packing, out);
     let (mut sums, mut long) = (Layer([0.0; BLOCK]), [(0, 0.0); doubts::MOST]);
     // How many more blocks are taken to be as wide as the last that was shorter as its terms.
-    let mut wide_blocks = 0;
+    let (mut wide_blocks, mut is_finite) = (0, true);
+    let are_finite = |dtype, words: &[u8]| {
+        isa.run(
+            #[inline(always)]
+            || finite::scan(dtype, words),
+        )
+    };
     for start in (0..elements).step_by(BLOCK) {
         let count = BLOCK.min(elements - start);
         reduce.open_block(count)?;
@@ -45,6 +52,7 @@ pub fn combine<T: Float>(
             #[inline(always)]
             |terms| {
                 let long = terms.sum::<T>(&mut sums, &mut long)?;
+                is_finite &= finite::scan(Dtype::F32, bytemuck::cast_slice(&sums.0));
                 writer.short(&sums, long)
             },
         );
@@ -55,10 +63,14 @@ pub fn combine<T: Float>(
         let has_only_terms = reduce.layered == 0 && reduce.plain.len() <= usize::from(u8::MAX);
         if has_only_terms && wide_blocks > 0 {
             wide_blocks -= 1;
+            is_finite &= reduce.plain.iter().all(|it| are_finite(T::DTYPE, it));
             writer.terms(&reduce.plain);
             continue;
         }
         reduce.sum_block(count)?;
+        if let Some(top) = reduce.sums.layers().first() {
+            is_finite &= are_finite(Dtype::F64, bytemuck::cast_slice(&top.0));
+        }
         let before = writer.length;
         writer.expansion(&reduce.sums, count)?;
         if T::FILLS_WORD {
@@ -74,7 +86,7 @@ pub fn combine<T: Float>(
     if elements > 0 && writer.length == elements * T::BYTES {
         writer.put(&[0]);
     }
-    Ok(writer.length)
+    Ok(Combined { length: writer.length, is_finite })
 }
 
 /// Fills `out` with the true sums over `divisor`, each rounded once.

@@ -31,6 +31,7 @@
 //! | `block`, `writer`, `layer`, `nibble`, `unpacked` | A block's partial sums, as words and as bytes |
 //! | `round`, `estimate`, `wide` | Rounding once: the quick ways, and the sure one |
 //! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
+//! | `finite` | Looking for a NaN or an infinity |
 //! | `stream` | Copying elements into the cache, or past it |
 
 mod block;
@@ -40,6 +41,7 @@ mod element;
 mod estimate;
 mod exact;
 mod expansion;
+mod finite;
 mod kernel;
 mod layer;
 mod mean;
@@ -55,6 +57,7 @@ mod wide;
 mod writer;
 
 pub use cpu::{Isa, with_default_floats};
+pub use finite::are_finite;
 pub use reduction::Reduction;
 pub use stream::{copy_into_cache, copy_past_cache};
-pub use types::{Dtype, Malformed, Op, Operand, Packing, SumMode};
+pub use types::{Combined, Dtype, Malformed, Op, Operand, Packing, SumMode};

@@ -1,8 +1,8 @@
 //! One collective's arithmetic, which chooses between the exact sum and the native operations.
 
 use crate::element::{Bf16, F16};
-use crate::types::{Dtype, Malformed, Op, Operand, Packing, SumMode};
-use crate::{Isa, cpu, exact, mean, native};
+use crate::types::{Combined, Dtype, Malformed, Op, Operand, Packing, SumMode};
+use crate::{Isa, are_finite, cpu, exact, mean, native};
 
 /// One collective's arithmetic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,6 +81,18 @@ impl Reduction {
         elements: usize,
         out: &mut [u8],
     ) -> Result<usize, Malformed> {
+        Ok(self.combine_noting(isa, packing, operands, elements, out)?.length)
+    }
+
+    /// The same, and says whether the sums were finite, if they fitted.
+    pub fn combine_noting(
+        &self,
+        isa: Isa,
+        packing: Packing,
+        operands: &[Operand<'_>],
+        elements: usize,
+        out: &mut [u8],
+    ) -> Result<Combined, Malformed> {
         let native_bytes = elements.checked_mul(self.dtype.bytes()).ok_or(Malformed)?;
         self.check(operands, native_bytes)?;
         // Plain elements with nothing added to them are exact already, and as small as can be.
@@ -98,7 +110,7 @@ impl Reduction {
             if let Some(out) = out.get_mut(..wide_bytes) {
                 mean::reduce(self.dtype, 1, operands, elements, out);
             }
-            return Ok(wide_bytes);
+            return Ok(Combined { length: wide_bytes, is_finite: true });
         }
         match out.get_mut(..native_bytes) {
             Some(out) if alone => out.copy_from_slice(operands[0].bytes()),
@@ -107,7 +119,8 @@ impl Reduction {
             }),
             None => {}
         }
-        Ok(native_bytes)
+        let is_finite = out.get(..native_bytes).is_none_or(|it| are_finite(self.dtype, it));
+        Ok(Combined { length: native_bytes, is_finite })
     }
 
     /// [`finish`](Self::finish) on a chosen instruction set. All of them give the same result.

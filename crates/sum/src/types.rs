@@ -97,3 +97,12 @@ pub enum Packing {
     /// Each element is whole nibbles, which saves two bits of it and takes longer to write and to read.
     Tight,
 }
+
+/// What came of making a partial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Combined {
+    /// The partial's length.
+    pub length: usize,
+    /// False if an operand of a sum has a NaN or an infinity, and perhaps if the sum overflows.
+    pub is_finite: bool,
+}

@@ -104,3 +104,32 @@ fn its_memory_is_bounded() {
     }
     assert!(meter.usual.len() <= MOST_SERIES + 1);
 }
+
+/// Four ranks make 60 calls. Rank 0's sums find `senders` in call 20, once `lag` more have been made.
+/// From call `all_from` on every rank's sample is bad.
+fn witnessed(senders: &[Rank], lag: u64, all_from: u64) -> Option<(Vec<Rank>, u64, bool)> {
+    let of = |rank| {
+        let (mut meter, group) = (NumberMeter::default(), GroupId::WORLD);
+        for place in 0..60 {
+            let exponent = if place >= all_from { INFINITE } else { 0.0 };
+            let input = Contribution { group, place, step: place, bytes: 4096, exponent };
+            meter.handle_call(Time(1000 * (place + 1)), input);
+            if (rank, place) == (0, 20 + lag) {
+                meter.handle_not_finite(group, 20, &senders.iter().copied().collect());
+            }
+        }
+        (rank, meter.spells(Time::NEVER).collect())
+    };
+    named(Badness::NotFinite, &Vec::from_iter((0..4).map(of)))
+}
+
+#[test]
+fn what_a_sum_finds_names_its_sender_and_not_its_witness() {
+    for lag in [0, 1, 5] {
+        assert_eq!(witnessed(&[2], lag, 21), Some((vec![2], 20, true)));
+        assert_eq!(witnessed(&[0, 3], lag, 60), Some((vec![0, 3], 20, false)));
+        assert_eq!(witnessed(&[0, 1, 2], lag, 60), None);
+        assert_eq!(witnessed(&[2], lag, 20), None);
+        assert_eq!(witnessed(&[2], lag, 19), None);
+    }
+}

@@ -147,6 +147,9 @@ pub struct Finished {
     pub id: JobId,
     /// What came of it.
     pub outcome: Result<Product, Halt>,
+    /// The places of the sources of a sum that were plain elements, and had a NaN or an infinity. A
+    /// device does not look.
+    pub not_finite: Vec<usize>,
 }
 
 /// Why a job made nothing.
@@ -158,6 +161,13 @@ pub enum Halt {
     Recalled,
     /// The offered sources at these places could not be read.
     Unreadable(Vec<usize>),
+}
+
+impl Finished {
+    /// An end that finds no fault with any source.
+    pub fn new(id: JobId, outcome: Result<Product, Halt>) -> Self {
+        Self { id, outcome, not_finite: Vec::new() }
+    }
 }
 
 impl From<graywire_sum::Malformed> for Halt {

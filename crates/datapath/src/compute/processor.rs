@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::Action;
-use graywire_sum::{Operand, Packing, copy_into_cache, copy_past_cache};
+use graywire_sum::{Isa, Op, Operand, Packing, are_finite, copy_into_cache, copy_past_cache};
 use graywire_transport::{Block, Digests, Heap, PrivateHeap};
 use graywire_wire::{Time, prefetch};
 use smallvec::SmallVec;
@@ -48,8 +48,8 @@ impl Processor {
         Self { digests, ..self }
     }
 
-    /// `Ok(None)` if the heap has no room.
-    fn run(&mut self, job: &Job) -> Result<Option<Product>, Halt> {
+    /// `Ok(None)` if the heap has no room. See [`Finished::not_finite`].
+    fn run(&mut self, job: &Job, not_finite: &mut Vec<usize>) -> Result<Option<Product>, Halt> {
         let mut reading = None;
         for source in &job.sources {
             match source {
@@ -74,14 +74,22 @@ impl Processor {
         });
         let operands: SmallVec<[_; 16]> = operands.collect::<Option<_>>().ok_or(Halt::Malformed)?;
         let is_own_operand = job.reach == Reach::Own && job.keep.is_none();
-        match unread.is_empty() {
+        let mut is_finite = true;
+        let product = match unread.is_empty() {
             true if !is_own_operand && bytes >= LEAST_STREAMED_BYTES => {
                 let digests = self.digests.as_ref().filter(|_| job.reach == Reach::Network);
-                stream(job, &operands, &mut self.sum, &*self.heap, digests)
+                stream(job, &operands, &mut self.sum, &*self.heap, digests, &mut is_finite)
             }
-            true => make(job, &operands, &*self.heap),
+            true => make(job, &operands, &*self.heap, &mut is_finite),
             false => Err(Halt::Unreadable(unread)),
+        };
+        // The operands are read again only if their sum shows cause. See `journal/bad-numbers.md`.
+        if !is_finite && matches!(job.reduction.op, Op::Sum | Op::Avg) {
+            let is_bad =
+                |it| matches!(it, Operand::Raw(it) if !are_finite(job.reduction.dtype, it));
+            not_finite.extend((0..operands.len()).filter(|&place| is_bad(operands[place])));
         }
+        product
     }
 }
 
@@ -93,8 +101,9 @@ impl Default for Box<dyn Compute> {
 
 impl Compute for Processor {
     fn start(&mut self, now: Time, job: Job) -> Option<Finished> {
-        let outcome = self.run(&job).transpose();
-        let finished = outcome.map(|outcome| Finished { id: job.id, outcome });
+        let mut not_finite = Vec::new();
+        let outcome = self.run(&job, &mut not_finite).transpose();
+        let finished = outcome.map(|outcome| Finished { id: job.id, outcome, not_finite });
         if finished.is_none() {
             self.waiting.push_back(job);
             self.retry_at = now + ROOM_RETRY;
@@ -116,10 +125,15 @@ impl Compute for Processor {
     }
 }
 
-fn make(job: &Job, operands: &[Operand<'_>], heap: &dyn Heap) -> Result<Option<Product>, Halt> {
+fn make(
+    job: &Job,
+    operands: &[Operand<'_>],
+    heap: &dyn Heap,
+    is_finite: &mut bool,
+) -> Result<Option<Product>, Halt> {
     let (mut room, partial) = (likely_bytes(job), job.action == Action::Combine);
     while let Some(mut block) = heap.try_allocate(room) {
-        let length = write(job, operands, (*block).as_mut())?;
+        let length = write(job, operands, (*block).as_mut(), is_finite)?;
         if length <= room {
             return Ok(Some(Product { bytes: block.freeze(length), partial }));
         }
@@ -135,13 +149,14 @@ fn stream(
     sum: &mut Vec<u8>,
     heap: &dyn Heap,
     digests: Option<&Digests>,
+    is_finite: &mut bool,
 ) -> Result<Option<Product>, Halt> {
     let mut length = likely_bytes(job);
     let bytes = match (job.action, operands) {
         (Action::Copy, &[Operand::Raw(source)]) => source,
         _ => loop {
             sum.resize(sum.len().max(length), 0);
-            length = write(job, operands, sum)?;
+            length = write(job, operands, sum, is_finite)?;
             if length <= sum.len() {
                 break &sum[..length];
             }
@@ -170,17 +185,31 @@ fn likely_bytes(&Job { action, reduction, elements, packing, .. }: &Job) -> usiz
 }
 
 /// Returns the piece's length, and writes the piece if `out` has that much room. `out` must have
-/// [`likely_bytes`] at least.
-fn write(job: &Job, operands: &[Operand<'_>], out: &mut [u8]) -> Result<usize, Halt> {
+/// [`likely_bytes`] at least. It clears `is_finite` if a plain operand of a sum may not be.
+fn write(
+    job: &Job,
+    operands: &[Operand<'_>],
+    out: &mut [u8],
+    is_finite: &mut bool,
+) -> Result<usize, Halt> {
     let native_bytes = job.elements * job.reduction.dtype.bytes();
     match (job.action, operands) {
         (Action::Copy, [Operand::Raw(source)]) if source.len() == native_bytes => {
             copy_into_cache(out, source)
         }
         (Action::Copy, _) => return Err(Halt::Malformed),
-        (Action::Finish, _) => job.reduction.finish(operands, &mut out[..native_bytes])?,
+        (Action::Finish, _) => {
+            job.reduction.finish(operands, &mut out[..native_bytes])?;
+            if operands.iter().any(|it| matches!(it, Operand::Raw(_))) {
+                *is_finite = are_finite(job.reduction.dtype, &out[..native_bytes]);
+            }
+        }
         (Action::Combine, _) => {
-            return Ok(job.reduction.combine(job.packing, operands, job.elements, out)?);
+            let Job { reduction, packing, elements, .. } = *job;
+            let partial =
+                reduction.combine_noting(Isa::best(), packing, operands, elements, out)?;
+            *is_finite = partial.is_finite;
+            return Ok(partial.length);
         }
     }
     Ok(native_bytes)

@@ -172,7 +172,8 @@ impl Dataflow {
                 let arrival = match kind {
                     DataKind::Piece(Label { tag, partial, staged, .. }) => {
                         let product = Product { bytes: body, partial };
-                        run.accept(from, tag, Piece { product, staged_by: staged.then_some(from) })
+                        let staged_by = staged.then_some(from);
+                        run.accept(from, tag, Piece { product, staged_by, origin: from })
                     }
                     _ => run.accept_offer(from, context.members.rank_of(from), &body),
                 };
@@ -194,7 +195,7 @@ impl Dataflow {
 
     /// Takes the end of a job that did not finish at once, unless its call or its epoch has ended.
     pub fn handle_finished(&mut self, finished: Finished, context: &mut Context<'_>) {
-        let Finished { id: JobId { purpose, index: task, .. }, outcome } = finished;
+        let Finished { id: JobId { purpose, index: task, .. }, outcome, not_finite } = finished;
         if let Purpose::Collective { epoch, number } = purpose
             && epoch == context.epoch
             && let Some(index) = self.index_of(number)
@@ -207,6 +208,7 @@ impl Dataflow {
                 has_fast_links: false,
                 misses_link: false,
             };
+            self.runs[index].1.note_not_finite(task, &not_finite, context.members);
             self.finish(index, task, outcome.map(Some), budget, context);
             self.runnable.kind(number, &self.runs[index].1);
         }
@@ -303,7 +305,10 @@ impl Dataflow {
         let outcome = match run.job(id, context.members, packing) {
             None => Ok(None),
             Some(job) => match context.output.compute.start(context.now, job) {
-                Some(finished) => finished.outcome.map(Some),
+                Some(finished) => {
+                    run.note_not_finite(task, &finished.not_finite, context.members);
+                    finished.outcome.map(Some)
+                }
                 None => return budget.work_bytes = budget.work_bytes.saturating_sub(bytes),
             },
         };
@@ -320,7 +325,10 @@ impl Dataflow {
         context: &mut Context<'_>,
     ) {
         let (&mut (number, ref mut run), me) = (&mut self.runs[index], context.members.me);
+        // A peer's input may be held here as a copy, before it is summed.
+        let mut origin = me;
         let repay = |piece: &Piece| {
+            origin = piece.origin;
             if let Some(peer) = piece.staged_by {
                 *self.owed.entry(peer).or_default() += piece.product.bytes.len();
             }
@@ -367,7 +375,7 @@ impl Dataflow {
             context.send_piece(to, label, product.bytes.clone(), class);
         }
         if task.to.contains(&me) {
-            run.accept(me, tag, Piece { product, staged_by: None });
+            run.accept(me, tag, Piece { product, staged_by: None, origin });
         }
         run.shed();
         if run.is_finished() {

@@ -43,6 +43,8 @@ pub(super) struct Piece {
     pub product: Product,
     /// The local peer that staged it, and is owed credit once it is used.
     pub staged_by: Option<Member>,
+    /// Whose input it is, if it is plain elements that will be summed.
+    pub origin: Member,
 }
 
 /// What became of a piece that arrived.
@@ -347,6 +349,24 @@ impl Run {
         };
         let reach = self.task(id.index).to.iter().map(reach).fold(Reach::Own, Ord::max);
         Some(Job { id, action, sources, elements, reduction, packing, reach, device, keep })
+    }
+
+    /// Notes whose inputs are at these `places` among those of a task that has yet to be finished.
+    pub(super) fn note_not_finite(&self, index: usize, places: &[usize], members: &Members) {
+        if places.is_empty() {
+            return;
+        }
+        let (task, first_slot) = &self.tasks[index];
+        let mut slots = self.slots[*first_slot..].iter();
+        let origins = task.inputs.iter().map(|input| match *input {
+            Input::Own(_) => members.me,
+            Input::Piece { from, .. } => match slots.next() {
+                Some(PieceSlot::Filled(piece)) => piece.origin,
+                _ => from,
+            },
+        });
+        let senders = origins.enumerate().filter(|it| places.contains(&it.0));
+        self.terms.input.note_not_finite(senders.map(|it| members.rank_of(it.1)));
     }
 
     /// Ends a task with what came of its job, if it had one. `used` is told of each piece consumed.

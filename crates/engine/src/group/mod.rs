@@ -460,6 +460,10 @@ impl Group {
             was_carried = call.carried.is_some();
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
             self.epoch.diagnosis.probe.last_called_at = call.called_at;
+            if let Some(senders) = call.not_finite() {
+                let (group, place) = (self.membership.id, call.place);
+                effects.report(Event::NotFinite { group, place, senders });
+            }
             self.copy_out.push(self.epoch.seq(number), call, effects);
         }
         if was_carried {

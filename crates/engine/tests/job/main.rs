@@ -30,6 +30,7 @@ mod meshes;
 mod message_fuzz;
 mod messages;
 mod nics;
+mod numbers;
 mod outlived;
 mod pipelines;
 mod probes;

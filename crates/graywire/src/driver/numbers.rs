@@ -1,7 +1,7 @@
 //! Samples a rank's input to a sum, so that an operator can tell who first sent bad numbers.
 //!
-//! To read all of a large input again would add over 5% to its call. A sample costs under 1%, and bad
-//! numbers in a gradient seldom come alone. See `journal/bad-numbers.md`.
+//! To read all of a large input again would add over 5% to its call. A sample costs under 1%, and shows
+//! how large the numbers are. The sums find a lone NaN or infinity that it misses. See `journal/bad-numbers.md`.
 
 use graywire_engine::Request;
 use graywire_plan::Collective;

@@ -135,6 +135,9 @@ impl Executor<'_> {
         let slot = self.pieces.get_mut(&(member, from, tag));
         let (piece, pace) = slot.and_then(Option::take).expect("a piece is used once");
         assert_eq!(piece.len(), task.elements);
+        if let (Term::Leaf(owner, _), true) = (&piece[0], task.action != Action::Copy) {
+            assert!(from == *owner || from == member, "a NaN would be blamed on a go-between");
+        }
         if task.pace == FlowClass::Feed {
             assert_eq!(self.layout.server_of(from), self.layout.server_of(member));
         }

@@ -51,7 +51,7 @@ pub fn of(survey: &Survey) -> Vec<BadNumbers> {
     let ranks = Vec::from_iter(survey.members().map(|reply| {
         let moved = |at: Time| NOW - (last_heard - reply.heard) - (reply.answer.now - at);
         let spells = reply.answer.tally.spells.iter().map(|it| {
-            let mut spell: Spell = *it;
+            let mut spell: Spell = it.clone();
             (spell.began, spell.ended) = (moved(it.began), it.ended.map(moved));
             spell
         });

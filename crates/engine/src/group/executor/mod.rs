@@ -68,6 +68,12 @@ pub(super) enum CarriedStage {
 }
 
 impl PendingCall {
+    /// The ranks in whose inputs this rank's sums have met a NaN or an infinity, if any.
+    pub fn not_finite(&self) -> Option<crate::RankRuns> {
+        let ranks = self.carried.is_none().then(|| self.buffers.take_not_finite())?;
+        (!ranks.is_empty()).then(|| ranks.into_iter().collect())
+    }
+
     /// What the data path needs of it, as the call of this `number` among these `members`.
     fn open(&self, number: u64, members: &Members) -> OpenCall<'_> {
         OpenCall {

@@ -54,7 +54,7 @@ impl Copying {
     }
 
     /// A piece that could not be made leaves the send to time out.
-    fn take(&mut self, Finished { id, outcome }: Finished) {
+    fn take(&mut self, Finished { id, outcome, .. }: Finished) {
         if let (Some(body), Ok(product)) = (self.bodies.get_mut(id.index), outcome) {
             (*body, self.unfinished) = (product.bytes, self.unfinished - 1);
         }
