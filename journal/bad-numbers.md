@@ -11,7 +11,7 @@ The rank should be named, with no result changed, for at most 2% of a call.
 |---|---|
 | Read all of each input again | 14 ms for 256 MiB, which is 5 to 6% of that call on two hosts of eight ranks |
 | Read the input only when the result is bad | Not built. To read the result costs as much. The rank that makes a piece could flag it, but a lone rank's input is overwritten before the commit, and a reduce-scatter's result reaches only one rank |
-| Have the sum say which operand was not finite | Not built. It would miss no NaN. But four kernels handle those in their own ways, a job does not know its operands' ranks, and it would not see sizes |
+| **Have the sum say which operand was not finite** | Added later, [below](#a-lone-nan). It misses no NaN, but does not see sizes |
 | Read all of it when the program has left time between calls | Not built. The call that pays is still slower |
 | **Each rank samples its own input as it makes the call** | Chosen. It needs nothing of the engine or the data path, so it holds for every schedule |
 
@@ -30,7 +30,37 @@ One element was made a NaN at a random place in a Llama of four layers, whose gr
 |--:|--:|--:|
 | 40 | 34 | 0 |
 
-**So a lone bad element in a large input is missed.** All ranks then have NaNs in the next step, and nobody is named. The third option above would mend that.
+So the sample misses a lone bad element in a large input. All ranks then have NaNs in the next step, and nobody was named.
+
+## A lone NaN
+
+Every element of every input is an operand of exactly one sum, on some rank, and a bad operand makes a bad sum.
+
+| Option | Outcome |
+|---|---|
+| Read each operand again, from the cache | Not built. It reads eight pieces for each one that is made |
+| Take it from the kernels' doubts | An infinity is no doubt, since its two bounds are equal, and the sum of two `f32`s has no doubts at all |
+| Take it from the processor's flags | To add a quiet NaN or an infinity raises none |
+| **Look at what the sum has made, and at the operands only if that is bad** | Chosen. It needs nothing of the kernels |
+| Tell the sender, so that each rank still notes only its own inputs | A new message, which may come after the call has ended |
+| **The rank that sums notes whose input it was** | Chosen. The console already joins all ranks' spells |
+
+A result is read once more, before it leaves the cache. A partial has no one format, so each block's top layer is read before it is packed.
+The plan says whose each plain operand is, with one exception: a rank may hold a copy of its neighbour's piece, and send that to itself. So a piece keeps its origin, and the plans' test forbids any other go-between.
+
+Through PyTorch, one NaN or infinity was put at a random place in 21 MB on one of four ranks. `status` named that rank, and no other, in **40 trials of 40:** 20 of `bf16` on two servers, and 20 of `f32` on one.
+
+Whole calls with and without it differed by up to 35% either way on a busy machine, so the cost is taken from a profile of `graywire perf` at 25 MiB. Each figure is one run's share of all processor time, which includes making the inputs.
+
+| % | 1 x 8, `f32` | 2 x 4, `f32` | 2 x 4, `bf16` | 4 x 1, `f32` |
+|---|--:|--:|--:|--:|
+| Looking at the sums | 0.16 | 0.34 | 0.15 | 0.19 |
+| The sample | 2.65 | 1.62 | 1.72 | 1.25 |
+
+A partial of 16-bit floats is looked at inside a function that took under 0.8% in all, which the third column leaves out.
+**So the sample is the larger cost, and on one server it passes the 2%.** It took 0.6% of the slower calls above. It now serves only for sizes, and a wider stride would make it cheaper, but would miss more huge values.
+
+Still unseen are sums on a GPU, calls that fail, and a lone huge element. While a rank goes on sending lone NaNs, its spell is not called lasting between each such call and its commit.
 
 ## Who was first
 

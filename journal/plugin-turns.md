@@ -74,3 +74,40 @@ On an idle machine, in ms, each figure one run's median:
 | 25 MiB, `--offload` | 21, 23, 23, 23 | 20, 31, 24, 26 |
 | A NIC that loses 0.5% is named, and is taken back | 53, 63, 38, 85; 607, 750, 848, 548 | |
 | A dead one | 113, 117, 107, 114; 880, 863, 862, 865 | |
+
+## Whether 4 KiB is slower
+
+The seven pairs above give 0.95 to 1.10 times the sockets' time, and each side's own runs differ by over 40%. So the worst pair showed no cause to look for.
+`b3ef519f` was then timed on 16 cores that nothing else used, beside a busy machine's memory. It is a release build without LTO, and each figure is the median of one second.
+
+| ms | The plugin | NCCL's sockets |
+|---|---|---|
+| 4 KiB | 0.090, 0.081, 0.080, 0.084, 0.093 | 0.120, 0.122, 0.108, 0.092, 0.130 |
+| 4 KiB, `--offload` | 0.093, 0.089, 0.092 | 0.116, 0.129, 0.107 |
+| 25 MiB | 25 | 107 |
+| 25 MiB, `--offload` | 15, 14, 14 | 21, 21, 19 |
+| A NIC that loses 0.5% is named, and is taken back | 41; 731 | |
+| A dead one | 106; 907 | |
+| A killed server is an error | 536 to 544 | 26 to 44 |
+
+The plugin was the quicker in all eight pairs, by 9 to 34%. That is another machine than the idle one above, so it does not overrule those figures, and no change is known to explain the difference.
+
+## Why one message can wait for seconds
+
+The outside check saw a message of 1 MiB wait 3 to 6 s, and put it down to full links with rails out. It needs neither. With no fault, `plugin-calm` had waits of 3.3 and 2.4 s on shared cores, and 2.0 s on four of its own.
+The links then carried 12, 17 and 29% of their rate. Each rank has 16 connections, and the same four cores run the ranks and carry every packet through the cables.
+
+A scratch build logged each acknowledgement of the second run:
+
+| | 5% | Median | 95% |
+|---|--:|--:|--:|
+| Round trip, ms | 9 | 31 | 96 |
+| Of which in a queue on the way there, ms | 0.03 | 1.6 | 8.8 |
+| A session's window on one NIC, KB | 79 | 195 | 457 |
+
+The first guess was a window that had collapsed. It had not: one of the slowest flows in one of the longest waits had a window of 98 KB, and 22 to 32 KB in flight.
+That amount rose in step with the flow's queue target, from 0.87 to 1.29 ms, and is what 200 Mbit/s carries in that time. **It is the pacer's burst.** A flow sends at most one burst in a turn, and a thread that waits for a core has a turn only every 50 to 100 ms.
+So that flow moved about 0.4 MB/s. Each session has its own target, which losses lower, and so others to the same peer went several times as fast. This is read from one flow, and no change was tried to prove it.
+
+Nothing was changed. A burst that grew with the time since the last turn would mend it, but overflow the short queues that the target protects, in every job. To give a NIC's sessions one controller would make them alike,
+but its paths are named by rank, and every session's peer is rank 0 or 1. A proxy thread that has a core takes a turn at each poll.
