@@ -49,6 +49,7 @@ A result is read once more, before it leaves the cache. A partial has no one for
 The plan says whose each plain operand is, with one exception: a rank may hold a copy of its neighbour's piece, and send that to itself. So a piece keeps its origin, and the plans' test forbids any other go-between.
 
 Through PyTorch, one NaN or infinity was put at a random place in 21 MB on one of four ranks. `status` named that rank, and no other, in **40 trials of 40:** 20 of `bf16` on two servers, and 20 of `f32` on one.
+A planted bug, which blamed the holder of a copy, passed the engine's test at 40 trials. It fails at the present 120, of larger calls.
 
 Whole calls with and without it differed by up to 35% either way on a busy machine, so the cost is taken from a profile of `graywire perf` at 25 MiB. Each figure is one run's share of all processor time, which includes making the inputs.
 
@@ -58,6 +59,7 @@ Whole calls with and without it differed by up to 35% either way on a busy machi
 | The sample | 2.65 | 1.62 | 1.72 | 1.25 |
 
 A partial of 16-bit floats is looked at inside a function that took under 0.8% in all, which the third column leaves out.
+Alone and in the cache, by `speeds`, a plain partial of eight `f32`s went from 26 to 29 GB/s to 24 to 26, and one of `bf16`s from 25 to 26 to 24 to 27, in three runs each.
 **So the sample is the larger cost, and on one server it passes the 2%.** It took 0.6% of the slower calls above. It now serves only for sizes, and a wider stride would make it cheaper, but would miss more huge values.
 
 Still unseen are sums on a GPU, calls that fail, and a lone huge element. While a rank goes on sending lone NaNs, its spell is not called lasting between each such call and its commit.

@@ -37,15 +37,15 @@ fn named(
 #[test]
 fn the_sender_of_one_bad_element_is_named_and_nobody_else() {
     let rng = &mut fastrand::Rng::with_seed(1);
-    for trial in 0..40 {
+    for trial in 0..120 {
         let (servers, each) = [(1, 4), (4, 1), (2, 3), (3, 2), (2, 1)][trial % 5];
         let mut job = Job::adjusted(servers, each, |job| {
-            let schedules = [Schedule::Auto, Schedule::Ring, Schedule::Tree];
-            job.config.policy.schedule = schedules[rng.usize(..3)];
+            let schedules = [Schedule::Auto, Schedule::Auto, Schedule::Ring, Schedule::Tree];
+            job.config.policy.schedule = schedules[rng.usize(..4)];
             // Without wires a rank may hold a copy of its neighbour's input, and sum that later.
             job.config.network.has_wires = trial % 2 == 0;
         });
-        let words = 12 * rng.usize(500..20_000);
+        let words = 12 * rng.usize(500..40_000);
         let (dtype, all) = [(Dtype::F32, words), (Dtype::Bf16, 2 * words)][trial / 2 % 2];
         let (collective, elements) = match rng.usize(0..4) {
             0 => (Collective::ReduceScatter, all / (servers * each) as usize),
