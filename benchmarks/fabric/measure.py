@@ -3,6 +3,7 @@
 
     benchmarks/fabric/measure.py --watch agents gray dead uplink spine
     benchmarks/fabric/measure.py --watch hosts --idle gray
+    benchmarks/fabric/measure.py --rigs 8 --onsets 300 --fault-s 0.8 gray
     benchmarks/fabric/measure.py --background 1e-5 --seconds 3600 incast
 
 Run it as root, by a Python that has NumPy and the Graywire to be measured. It needs FRR, Clang and libbpf.
@@ -26,6 +27,7 @@ import secrets
 import signal
 import sys
 import time
+from itertools import repeat
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "checks"))
@@ -38,6 +40,7 @@ from fabric.shape import Shape
 from fabric.waiting import RigError
 from fabric.wire import Loss
 from onsets import LAST_MS, LIMIT_COST, LIMIT_MS, Series
+from rigs import Rig, Rigs
 from session import Finding, Setup
 
 STEADY = {"flap": steady.flap, "healthy": steady.healthy, "incast": steady.incast}
@@ -88,6 +91,7 @@ def arguments() -> argparse.Namespace:
     add("--ports", type=int, default=8, help="for the case of that name")
     add("--loss", type=float, default=0.005)
     add("--background", type=float, default=0, help="the loss of every healthy link")
+    add("--rigs", type=int, default=1, help="fabrics side by side; each needs four cores")
     add("--onsets", type=int, default=16)
     add("--fault-s", type=float, default=1.5, help="how long each onset's fault lasts")
     add(
@@ -101,41 +105,55 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def run_steady(rig: Rig, case: str, seconds: float) -> Finding:
+    return STEADY[case](rig.setup, seconds)
+
+
 def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, Finding]:
     shape = Shape(**{it.name: getattr(args, it.name) for it in dataclasses.fields(Shape)})
     has_agents, detection = WATCH[args.watch]
     work = Work(args.ranks, args.kib, 86_400 if args.idle else 0, detection)
     print(f"{shape}, {args.kib} KiB; watched by {args.watch}; seed {args.seed}", flush=True)
-    series, findings, setup = all_series(shape, args.loss), {}, None
+
+    def build(stack: contextlib.ExitStack, number: int) -> Setup:
+        return Setup(
+            Fabric(stack, shape, args.background, args.seed + number),
+            work,
+            has_agents,
+            args.agent.split(),
+            args.all_ports,
+            lambda it: print(f"{it.at:.3f} {it.node}: {it.text}") if args.verbose else None,
+        )
+
+    series, findings, rigs = all_series(shape, args.loss), {}, Rigs(stack, args.rigs, build)
     for case in args.cases:
         if case == "ports":
             found = ports.cost(
                 args.ports, shape.mtu, not args.idle, args.seconds, args.agent.split()
             )
+        elif case in STEADY:
+            each = rigs.each(run_steady, repeat(case), repeat(args.seconds))
+            promises = {name: all(it.promises[name] for it in each) for name in each[0].promises}
+            found = Finding(f"\n{case:8}".join(it.text for it in each), promises)
         else:
-            setup = setup or Setup(
-                Fabric(stack, shape, args.background, args.seed),
-                work,
-                has_agents,
-                args.agent.split(),
-                args.all_ports,
-                lambda it: print(f"{it.at:.3f} {it.node}: {it.text}") if args.verbose else None,
-            )
-            if case in STEADY:
-                found = STEADY[case](setup, args.seconds)
-            else:
-                is_beyond_hosts = not has_agents and case in ("uplink", "cut", "spine", "leaf")
-                limit_ms = LAST_MS if is_beyond_hosts else LIMIT_MS
-                until = time.monotonic() + args.series_s
-                found = series[case].measure(setup, args.onsets, args.fault_s, limit_ms, until)
+            is_beyond_hosts = not has_agents and case in ("uplink", "cut", "spine", "leaf")
+            limit_ms = LAST_MS if is_beyond_hosts else LIMIT_MS
+            until = time.monotonic() + args.series_s
+            found = series[case].measure(rigs, args.onsets, args.fault_s, limit_ms, until)
         findings[case] = found
         print(f"{case:8}{found.text}", flush=True)
     return findings
 
 
+def stop(*_: object) -> None:
+    """A rig may be told twice, with its process group and by its parent, and must still clear up."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit(2)
+
+
 def main() -> int:
     args = arguments()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    signal.signal(signal.SIGTERM, stop)
     try:
         with contextlib.ExitStack() as stack:
             findings = measure(args, stack)

@@ -5,12 +5,14 @@ import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import repeat
 from statistics import median
 
 from fabric.shape import Link, link_of
 from fabric.waiting import happens
 from fabric.wire import LOST, Loss
-from session import Fault, Finding, Session, Setup
+from rigs import Rig, Rigs
+from session import Fault, Finding, Session
 
 LIMIT_MS, LAST_MS, LIMIT_COST = 200, 1000, 1.15
 #: A way has been left once it is this quiet.
@@ -45,7 +47,7 @@ class Onset:
 
 
 def strike(session: Session, ways: Sequence[str], stages: Sequence[Loss], seconds: float) -> Onset:
-    """The onset is that of the last stage, which lasts for `seconds`."""
+    """The onset is that of the last stage, which lasts for `seconds`, or longer if it is left late."""
     wire, counters = session.fabric.wire, session.counters
     if not session.is_idle:
         session.require_payload(ways)
@@ -55,6 +57,11 @@ def strike(session: Session, ways: Sequence[str], stages: Sequence[Loss], second
         time.sleep(STAGE_S)
     onset, _ = wire.set_loss(ways, stages[-1])
     time.sleep(seconds)
+
+    def is_left(way: str) -> bool:
+        return bool(counters.silences([way], onset, time.monotonic(), QUIET_S))
+
+    happens(lambda: all(map(is_left, ways)), LAST_MS / 1000 + QUIET_S - seconds)
     ended, fault.ended = wire.set_loss(ways, None)
     verdicts = [it for it in session.verdicts() if fault.began < it[0] < ended]
     firsts = (
@@ -89,6 +96,23 @@ def recover(session: Session, ways: Sequence[str]) -> None:
 
 
 @dataclass(frozen=True)
+class Outcome:
+    """What one job on one rig has shown."""
+
+    onsets: list[Onset]
+    costs: list[float]
+    false: set[str]
+    busy: float
+    is_sound: bool
+
+
+def _end_session(rig: Rig) -> None:
+    if session := rig.session:
+        rig.session = None
+        session.close()
+
+
+@dataclass(frozen=True)
 class Series:
     """Onsets of one kind. `targets` has the ways that each strikes; no session strikes one twice."""
 
@@ -99,37 +123,49 @@ class Series:
     limit_cost: float = LIMIT_COST
 
     def measure(
-        self, setup: Setup, count: int, seconds: float, limit_ms: float, until: float
+        self, rigs: Rigs, count: int, seconds: float, limit_ms: float, until: float
     ) -> Finding:
         """It stops short of `count` if a job ends after the time `until`."""
-        onsets: list[Onset] = []
-        costs, false, busy, is_sound = list[float](), list[str](), list[float](), True
+        onsets, outcomes = list[Onset](), list[Outcome]()
         while len(onsets) < count and not (onsets and time.monotonic() > until):
-            with Session(setup, self.tier) as session:
-                new = self._strike_each(session, count - len(onsets), seconds)
-                session.time_healthy_steps()
-                onsets += new
-                costs += [it.step_s / session.step_s for it in new if not session.is_idle]
-                false += session.false_reroutes()
-                busy.append(session.busy_share())
-                is_sound &= session.job.is_sound()
+            shares = ((count - len(onsets) + it) // rigs.count for it in range(rigs.count))
+            rigs.each(self._begin_session)
+            outcomes += rigs.each(self._run_session, shares, repeat(seconds))
+            rigs.each(_end_session)
+            onsets = [onset for it in outcomes for onset in it.onsets]
+        costs = [cost for it in outcomes for cost in it.costs]
+        false = [link for it in outcomes for link in it.false]
         times, count = sorted(it.ms for it in onsets), len(onsets)
         misses, returns = sum(it > limit_ms for it in times), sum(it.returns for it in onsets)
         text = f"{count - misses} of {count} left within {limit_ms:.0f} ms"
-        text += f" (median {median(times):.0f}, worst {times[-1]:.0f}; verdicts' median"
+        text += f" (median {median(times):.0f}, 99th percentile {times[math.ceil(0.99 * count) - 1]:.0f},"
+        text += f" worst {times[-1]:.0f}; verdicts' median"
         text += f" {median(it.verdict_ms for it in onsets):.0f});"
         text += f" false {len(false)}{''.join(f' {it}' for it in false)}; returns {returns};"
         if costs:
             text += f" {median(it.stayed for it in onsets):.0%} of the payload stayed;"
             text += f" a step costs {median(costs):.2f};"
         promises = {
-            "sums": is_sound,
+            "sums": all(it.is_sound for it in outcomes),
             "99 in 100": 100 * (misses + len(false)) <= count,
             "all within 1 s": times[-1] <= LAST_MS,
             "no storm": not returns,
             "cost": not costs or median(costs) <= self.limit_cost,
         }
-        return Finding(f"{text} cores {max(busy):.0%} busy", promises)
+        return Finding(f"{text} cores {max(it.busy for it in outcomes):.0%} busy", promises)
+
+    def _begin_session(self, rig: Rig) -> None:
+        rig.session = Session(rig.setup, self.tier)
+        rig.stack.callback(_end_session, rig)
+
+    def _run_session(self, rig: Rig, most: int, seconds: float) -> Outcome:
+        session = rig.session
+        assert session
+        onsets = self._strike_each(session, most, seconds)
+        session.time_healthy_steps()
+        costs = [it.step_s / session.step_s for it in onsets if not session.is_idle]
+        false, busy = session.false_reroutes(), session.busy_share()
+        return Outcome(onsets, costs, false, busy, session.job.is_sound())
 
     def _strike_each(self, session: Session, most: int, seconds: float) -> list[Onset]:
         onsets: list[Onset] = []
@@ -141,6 +177,6 @@ class Series:
                 onsets.append(strike(session, ways, self.stages, seconds))
                 print(f"  {onsets[-1]}", file=sys.stderr, flush=True)
                 recover(session, ways)
-        if not onsets:
+        if most and not onsets:
             session.require_payload([way for ways in self.targets for way in ways])
         return onsets
