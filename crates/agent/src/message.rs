@@ -210,13 +210,12 @@ impl Message {
 /// Derives the agents' key from a text file that holds a secret. An error names the file.
 pub fn read_key(path: &Path) -> io::Result<Key> {
     let refuse = |why: String| io::Error::new(io::ErrorKind::InvalidInput, why);
-    let text = graywire_text::read_text(path).map_err(refuse)?;
-    let secret = text.trim_ascii().as_bytes();
+    let secret = graywire_text::read_secret(path).map_err(refuse)?;
     if secret.len() < MIN_SECRET_BYTES {
         let why = format!("the secret must have at least {MIN_SECRET_BYTES} characters");
         return Err(refuse(format!("{}: {why}", path.display())));
     }
-    let derived = blake3::derive_key("graywire agent key, version 1", secret);
+    let derived = blake3::derive_key("graywire agent key, version 1", secret.as_bytes());
     Ok(Key(std::array::from_fn(|at| derived[at])))
 }
 

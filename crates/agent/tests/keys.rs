@@ -21,6 +21,22 @@ fn what_an_editor_adds_is_no_part_of_the_secret() {
 }
 
 #[test]
+fn comments_and_the_ends_of_lines_are_no_part_of_it() {
+    let derive = |it: &str| blake3::derive_key("graywire agent key, version 1", it.as_bytes());
+    let noted = format!("\u{feff}# The agents' key\r\n\r\n{SECRET}\r\n  # Changed in May\r\n");
+    assert_eq!(key_of(noted).unwrap(), derive(SECRET)[..16]);
+    // As `openssl rand -base64 64` prints it, and as a password may begin.
+    for secret in [format!("{SECRET}\n{SECRET}"), format!("#{SECRET} #1")] {
+        for end in ["\n", "\r\n", " \r"] {
+            let saved = format!("{secret}\n").replace('\n', end);
+            assert_eq!(key_of(saved).unwrap(), derive(&secret)[..16]);
+        }
+    }
+    let error = key_of(format!("# The agents' key\n#{SECRET}\n")).unwrap_err();
+    assert!(error.to_string().contains("every line is a comment"), "{error}");
+}
+
+#[test]
 fn a_file_in_utf_16_is_refused() {
     let text = format!("\u{feff}{SECRET}\r\n");
     let error = key_of(Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap_err();

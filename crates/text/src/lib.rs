@@ -26,6 +26,19 @@ pub fn read_text(path: &Path) -> Result<String, String> {
     }
 }
 
+/// The secret in a file: its lines, less the space around each, empty ones and comments. A comment
+/// is a whole line that begins with `#`, unless it is the only line: a secret may begin so too.
+pub fn read_secret(path: &Path) -> Result<String, String> {
+    let text = read_text(path)?;
+    let lines = text.split(['\n', '\r']).map(str::trim_ascii).filter(|it| !it.is_empty());
+    let (comments, rest): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with('#'));
+    match (comments.len(), rest.is_empty()) {
+        (2.., true) => Err(format!("{}: every line is a comment", path.display())),
+        (_, true) => Ok(comments.concat()),
+        (_, false) => Ok(rest.join("\n")),
+    }
+}
+
 /// Gives `take` each row but the `header`, which is optional, and comments and empty rows.
 pub fn read_table(
     path: &Path,

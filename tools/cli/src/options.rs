@@ -213,7 +213,7 @@ fn check_variables() -> Result<(), Failure> {
 pub fn read_key(flag: &str, file: Option<&Path>) -> io::Result<Key> {
     let refuse = |why: String| io::Error::new(io::ErrorKind::InvalidInput, why);
     let secret = match file {
-        Some(path) => graywire_text::read_text(path).map_err(refuse)?,
+        Some(path) => graywire_text::read_secret(path).map_err(refuse)?,
         None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
     };
     match secret.trim() {
