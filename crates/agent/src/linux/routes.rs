@@ -21,6 +21,10 @@ pub const DETOUR_METRIC: u32 = 19;
 /// FRR passes over a route that seems to be its own. It would withdraw its own in favour of any other.
 const DETOUR_PROTOCOL: RouteProtocol = RouteProtocol::Zebra;
 
+/// The most changes in one call. A socket's default buffers hold them, and a refusal of each.
+const BATCH: usize = 64;
+const BATCH_BYTES: usize = 32 << 10;
+
 /// A table, a prefix's address unless it is IPv4's default, and the prefix's length.
 pub type Destination = (u32, Option<IpAddr>, u8);
 
@@ -73,31 +77,28 @@ impl Table {
     /// Leaves the kernel with a detour by the ports that are `wanted` for each route that was
     /// learnt, and with no other. One that is refused does not keep it from trying the rest.
     pub fn set_detours(&self, wanted: &[Option<Vec<u32>>]) -> io::Result<()> {
-        let (socket, mut result, mut kept) = (open()?, Ok(()), BTreeSet::new());
+        let (mut kept, mut changes) = (BTreeSet::new(), Vec::new());
         for ((route, message), ports) in self.learnt.iter().zip(&self.messages).zip(wanted) {
             let destination = route.destination;
-            let Some(ports) = ports else { continue };
-            if self.preferred.contains(&destination) || kept.contains(&destination) {
+            let Some(ports) = ports.as_ref().filter(|_| !self.preferred.contains(&destination))
+            else {
                 continue;
-            }
-            if self.detours.get(&destination).is_none_or(|(now, _)| now != ports) {
-                let request = RouteNetlinkMessage::NewRoute(detour(message, ports));
-                let flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE;
-                if let Err(error) = ask(&socket, request, flags, drop) {
-                    result = Err(error);
-                    continue;
-                }
-            }
-            kept.insert(destination);
-        }
-        for (_, (_, message)) in self.detours.iter().filter(|(it, _)| !kept.contains(it)) {
-            let request = RouteNetlinkMessage::DelRoute(detour(message, &[]));
-            match ask(&socket, request, NLM_F_ACK, drop) {
-                Err(error) if error.raw_os_error() != Some(libc::ESRCH) => result = Err(error),
-                _ => {}
+            };
+            let is_there = self.detours.get(&destination).is_some_and(|(now, _)| now == ports);
+            if kept.insert(destination) && !is_there {
+                changes.push((destination, message, ports));
             }
         }
-        result
+        let (socket, mut result) = (open()?, Ok(()));
+        let additions = changes.iter().map(|it| RouteNetlinkMessage::NewRoute(detour(it.1, it.2)));
+        for (at, error) in tell_all(&socket, additions, NLM_F_CREATE | NLM_F_REPLACE)? {
+            kept.remove(&changes[at].0);
+            result = Err(error);
+        }
+        let stale = self.detours.iter().filter(|(it, _)| !kept.contains(it));
+        let removals = stale.map(|(_, (_, it))| RouteNetlinkMessage::DelRoute(detour(it, &[])));
+        let mut refusals = tell_all(&socket, removals, 0)?.into_iter().map(|(_, error)| error);
+        refusals.find(|it| it.raw_os_error() != Some(libc::ESRCH)).map_or(result, Err)
     }
 }
 
@@ -163,17 +164,56 @@ fn open() -> io::Result<Socket> {
     Socket::new(netlink_sys::protocols::NETLINK_ROUTE)
 }
 
+fn append(bytes: &mut Vec<u8>, request: RouteNetlinkMessage, flags: u16, number: usize) {
+    let mut request = NetlinkMessage::new(NetlinkHeader::default(), request.into());
+    (request.header.flags, request.header.sequence_number) = (NLM_F_REQUEST | flags, number as u32);
+    request.finalize();
+    let start = bytes.len();
+    bytes.resize(start + request.buffer_len().next_multiple_of(4), 0);
+    request.serialize(&mut bytes[start..]);
+}
+
+/// Makes many changes in few calls. Returns the place of each that was refused, and why.
+fn tell_all(
+    socket: &Socket,
+    requests: impl Iterator<Item = RouteNetlinkMessage>,
+    flags: u16,
+) -> io::Result<Vec<(usize, io::Error)>> {
+    let (mut requests, mut refusals) = (requests.enumerate().peekable(), Vec::new());
+    socket.set_non_blocking(true)?;
+    while requests.peek().is_some() {
+        let mut bytes = Vec::new();
+        for (number, request) in requests.by_ref().take(BATCH) {
+            append(&mut bytes, request, flags, number);
+            if bytes.len() >= BATCH_BYTES {
+                break;
+            }
+        }
+        // The kernel has queued its refusals by the time that this returns, and says nothing else.
+        socket.send(&bytes, 0)?;
+        loop {
+            let packet = match socket.recv_from_full() {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                received => received?.0,
+            };
+            let answer = NetlinkMessage::<RouteNetlinkMessage>::deserialize(&packet);
+            let answer = answer.map_err(io::Error::other)?;
+            if let NetlinkPayload::Error(it) = answer.payload {
+                refusals.push((answer.header.sequence_number as usize, it.to_io()));
+            }
+        }
+    }
+    Ok(refusals)
+}
+
 fn ask(
     socket: &Socket,
     request: RouteNetlinkMessage,
     flags: u16,
     mut each_answer: impl FnMut(RouteNetlinkMessage),
 ) -> io::Result<()> {
-    let mut request = NetlinkMessage::new(NetlinkHeader::default(), request.into());
-    request.header.flags = NLM_F_REQUEST | flags;
-    request.finalize();
-    let mut bytes = vec![0; request.buffer_len()];
-    request.serialize(&mut bytes);
+    let mut bytes = Vec::new();
+    append(&mut bytes, request, flags, 0);
     socket.send(&bytes, 0)?;
     loop {
         let (packet, _) = socket.recv_from_full()?;
@@ -189,5 +229,47 @@ fn ask(
                 _ => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn ip(lines: &str) {
+        let script = format!("ip -batch - <<END\n{lines}\nEND");
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    }
+
+    #[test]
+    fn a_detour_that_is_refused_spoils_no_other_of_its_batch_and_leaves_no_stale_one() {
+        // The namespace is this thread's, and ends with it.
+        if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
+            return eprintln!("skipped: it needs root");
+        }
+        ip("link add name e0 type veth peer name e1\nlink set dev e0 up\nlink set dev e1 up");
+        ip("address add 10.0.0.2/24 dev e0\naddress add 10.1.0.2/24 dev e1");
+        let hops = "proto bgp metric 20 nexthop via 10.0.0.1 nexthop via 10.1.0.1";
+        ip(&String::from_iter((0..200).map(|it| format!("route add 11.0.{it}.0/24 {hops}\n"))));
+        let ports = Table::read().unwrap().learnt[0].ports.clone();
+        let mut wanted = vec![Some(vec![ports[0]]); 200];
+        Table::read().unwrap().set_detours(&wanted).unwrap();
+        assert_eq!(Table::read().unwrap().detours.len(), 200);
+
+        wanted.fill(Some(vec![ports[1]]));
+        // No next hop has this port.
+        wanted[130] = Some(vec![u32::MAX]);
+        Table::read().unwrap().set_detours(&wanted).unwrap_err();
+        let table = Table::read().unwrap();
+        let detours = table.learnt.iter().map(|it| Some(&table.detours.get(&it.destination)?.0));
+        wanted[130] = None;
+        assert!(detours.eq(wanted.iter().map(Option::as_ref)));
+
+        table.set_detours(&[]).unwrap();
+        assert!(Table::read().unwrap().detours.is_empty());
+        // Another has removed them first.
+        table.set_detours(&[]).unwrap();
     }
 }
