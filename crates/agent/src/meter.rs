@@ -52,6 +52,12 @@ impl Meter {
         self.missing[0].into()
     }
 
+    /// What these counts would show if every frame arrived in order. It is no evidence, and is not kept.
+    pub fn glance(&self, sent_before: u32, received: u32) -> Change {
+        let lost = sent_before.wrapping_sub(received).wrapping_sub(self.deficit) as i32;
+        Change { frames: sent_before.wrapping_sub(self.sent), lost: lost.max(0) as u32, late: 0 }
+    }
+
     /// Lets the last reading count as two, because its frames had twice as long to arrive.
     pub fn repeat(&mut self) {
         self.missing[1] = self.missing[0];

@@ -96,6 +96,9 @@ pub struct Meters {
 pub struct Round {
     pub probes: Change,
     pub traffic: Change,
+    /// The coloured frames that were sent before the query, and have not arrived. A loss shows here
+    /// two rounds before it does in `traffic`, but so does a frame that the query overtook.
+    pub glance: Change,
     pub by_colour: bool,
     pub is_excused: bool,
     /// By how much the two counts of probes differ, even if that is excused.
@@ -159,6 +162,10 @@ impl Meters {
         }
         let Some((sent, received)) = sent.colours.zip(received.colours) else { return };
         let is_excused = self.colours_read != 0b11;
+        if !is_excused {
+            let [sent, received] = [self.sent_before, received].map(|[a, b]| a.wrapping_add(b));
+            round.glance = self.traffic.glance(sent, received);
+        }
         for colour in 0..2 {
             round.at_rest[colour] = sent[colour] == self.sent_before[colour];
             if round.at_rest[colour] {

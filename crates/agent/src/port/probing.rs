@@ -7,6 +7,7 @@
 
 use super::config::{PortConfig, SECOND_TICKS};
 use super::width::Width;
+use crate::meter::Change;
 
 /// How many times the steady rate is sent after a loss: if the link is known to be [wide](Width), and if not.
 pub const BOOST: u32 = 16;
@@ -27,6 +28,8 @@ const TRAFFIC_PER_FULL: u16 = 3;
 /// To copy more than this for each steady probe would cost much beside the frames themselves. It lets every steady
 /// probe fill an MTU of 1,500, and one in six a jumbo frame.
 const BYTES_A_PROBE: u32 = 1600;
+/// So many frames, missing at once, may be a run that fell between two rounds' probes.
+const RUN_FRAMES: u32 = 3;
 /// The least frame, with its preamble and gap.
 const SMALL_BYTES: u64 = 84;
 
@@ -47,6 +50,14 @@ impl Probing {
         if self.heeds_traffic() {
             self.tokens_owed = self.tokens_owed.max(TOKENS_A_SEARCH);
         }
+    }
+
+    /// Whether thin traffic seems to have lost a run, which probes may not meet again for long. Where
+    /// traffic stands in for probes, it soon loses more, and a query often overtakes some of it.
+    /// The bucket must be full, so that a false alarm leaves enough for a real loss.
+    pub fn suspects_a_run(self, glance: Change, config: &PortConfig) -> bool {
+        let is_thin = glance.frames <= 4 * config.probes_a_tick();
+        is_thin && glance.lost >= RUN_FRAMES && self.tokens_spent == 0
     }
 
     /// Asks for the probes that would close a case of this height, which is cheap if the loss is mild.

@@ -66,6 +66,44 @@ fn a_loss_in_runs() {
     });
 }
 
+/// The next run may be a seventh of a second away, so the probes must not wait for the colours' proof.
+#[test]
+fn a_run_that_strikes_only_thin_traffic_brings_probes_in_the_next_round() {
+    let probes_after = |seed, run_ms| {
+        let mut link = fast(seed, 4);
+        let before = link.ends[0].nic.probes_sent;
+        link.ends[0].nic.traffic_loss = 1.0;
+        link.until(run_ms, |_| false);
+        link.ends[0].nic.traffic_loss = 0.0;
+        link.until(26, |_| false);
+        link.ends[0].nic.probes_sent - before
+    };
+    for seed in 0..32 {
+        assert!(probes_after(seed, 0) <= 320 && probes_after(seed, 2) > 1000, "seed {seed}");
+    }
+}
+
+/// Every query then seems to show a run.
+#[test]
+fn thin_traffic_that_queries_overtake_costs_bounded_probes_and_hides_no_fault() {
+    let mut times = Vec::from_iter((0..100).map(|seed| {
+        let mut link = fast(seed, 4);
+        link.ends[0].nic.backlog_ms = 2;
+        link.stays_fit(2000);
+        let before = link.ends[0].nic.probes_sent;
+        link.stays_fit(2000 + 7 * seed);
+        let per_s = (link.ends[0].nic.probes_sent - before) * 1000 / (2000 + 7 * seed);
+        assert!(per_s <= 22_000, "{per_s}");
+        match seed % 2 {
+            0 => link.ends[0].nic.loss = 0.005,
+            _ => link.ends[0].nic.since_run = Some(8 + 15 * seed as u32),
+        }
+        link.until(1000, both_know).unwrap()
+    }));
+    times.sort();
+    assert!(times[98] <= 200, "{times:?}");
+}
+
 /// The milder stages must neither use up the probes nor become the measure of a healthy link.
 #[test]
 fn a_loss_that_grows() {
