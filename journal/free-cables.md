@@ -41,6 +41,22 @@ Another user who connects is told which links the job still uses. A container's 
 
 Such a job does not obey the order, and a stranger could forge its nameplate. So it never undoes a drain. It only keeps the command from confirming it, and `status` from calling the cable free.
 
+## Where it cannot know
+
+Silence used to count as proof. Now a rank answers with one more job, `(unseen)`, for each interface whose cable may carry what it cannot see. `drain` then says that the link is not known to be free, and fails, though the order stands.
+
+| Sign | Why |
+|---|---|
+| The interface rests on another namespace's, and no process of that one is visible | It is a pod's macvlan, and the host's jobs are hidden |
+| The NIC takes frames for an address that no interface here has, and no other namespace at all is visible | The job is in a pod on the host's network, or behind `hidepid`, and some container has a macvlan |
+| The NIC has virtual functions, or is one | Their frames pass no interface that is seen here |
+
+Two simpler signs were not built. To doubt in every PID namespace would confirm no drain in any container, even on a NIC that is shared with nobody. To let an unmatched container hold every cable would do so for VLANs of other NICs too.
+`status` shows `(unseen)` only for a drained link, or every gray link of a host with virtual functions would look as if it had not been left.
+
+The price is that such sites never get a confirmed drain, and must look at the switch's counters. Before, they got one that meant nothing.
+The list of interfaces is now read for every question, which takes the kernel's lock. If that is late, the answer is missed, and the cable is not called free.
+
 ## Limits
 
 OE6 lists the jobs in other namespaces that are not seen. A job that starts later with only that link uses it, and `status` then says so.

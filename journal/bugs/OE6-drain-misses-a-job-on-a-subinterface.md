@@ -1,6 +1,6 @@
 # OE6: `drain` misses a job on a subinterface
 
-**State:** partly mended. Some jobs in other network namespaces are still not seen.
+**State:** partly mended. A few kinds of container are neither seen nor suspected.
 
 **Found by.** The testing of the fixes for drains and `status`.
 
@@ -12,10 +12,14 @@
 VLANs and ipvlans go by the same attribute as macvlans, but the kernel here has neither, so they were not run.
 A drain in a container finds the host's jobs by asking the kernel which namespace each visible process is in, and matching that with the namespace of its own interface's parent.
 
-**What is left.** A container's job is not seen if its processes are hidden, or if it has a VLAN, an ipvlan or a virtual function. Nor does a drain in a container see the host's jobs if their processes are hidden, as is usual.
-To confirm no drain on a borrowed cable would close that, but then none could ever be confirmed in such a pod.
-No namespace can name an interface of another without root's rights over both. A NIC that is under a bridge or a bond is not tied to that.
+A container's interface that has its NIC's own address, as a VLAN or an ipvlan has, is tied to that NIC. A container on a veth holds all its host's other cables, since the host may forward by any.
 
-**Test.** `tools/cli/tests/network/cables.rs`: `a_macvlan_is_its_nics_cable`, `another_users_job_holds_a_cable_until_that_user_drains_it`, `a_containers_macvlan_holds_its_cable_and_no_other` and `a_drain_in_a_container_sees_the_hosts_job_on_its_cable_and_on_no_other`.
+Where a rank [cannot look](../free-cables.md#where-it-cannot-know), `drain` says that the cable is not known to be free, and fails. The order still binds.
+
+**What is left.** Nothing shows a VLAN, an ipvlan or a forwarded container to a job that cannot see that container's processes. A container that sees its host does not see its siblings' jobs.
+A container's veth says nothing of the cable beyond it. A NIC that is under a bridge or a bond is not tied to that. Virtual functions were tried only on a copy of sysfs's layout.
+
+**Test.** `tools/cli/tests/network/cables.rs`: `a_macvlan_is_its_nics_cable`, `another_users_job_holds_a_cable_until_that_user_drains_it`, `a_containers_macvlan_holds_its_cable_and_no_other` and `a_drain_in_a_container_sees_the_hosts_job_on_its_cable_and_on_no_other`. All of `containers.rs` beside it.
 
 **Cost.** A descriptor for each interface of each rank. Any user can keep a cable from being called free, though the drain still binds. A container's job holds its cable until it ends, even if it has drained it.
+No drain is confirmed on a NIC with virtual functions, or on a borrowed one in a container that cannot see its host.

@@ -14,7 +14,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [BU28: A loss that comes with a delay is never found by hosts](BU28-a-loss-that-comes-with-a-delay.md).
 - [BU29: With burstier traffic, a loss of large frames was never found, and a lossy spine cost 2.1 times](BU29-bursty-traffic-and-the-detector.md). Open for the spine. The miss of large frames has not been reproduced.
 - [BU32: Badly starved ranks put a lost server down to a healthy rank](BU32-starved-ranks-name-a-healthy-one.md).
-- [BU27, BU30, BU31, BU33, BU35 to BU39, KN33, KN34, KN36: Promises that were narrowed, and misses that were understated](BU35-promises-that-were-narrowed.md). Open. Each miss is in the README's known issues or in the guarantees' limits.
+- [BU27, BU30, BU31, BU33, BU35 to BU39, KN33, KN34, KN36: Promises that were narrowed, and misses that were understated](BU35-promises-that-were-narrowed.md). Open. Each miss is in the known issues or in the guarantees' limits.
 - [BU53: The outside check has blind spots](BU53-the-checks-blind-spots.md). Open. They are limits of the check, and no fault of the product is known to hide in them.
 - [CK1: The margin is longer than was promised, and the judge followed it](CK1-the-margin-has-grown.md). Open. The judge is strict again. The margin is a cost of the fixes of [I4](I4-short-deadline-fences-a-healthy-rank.md) and [Z4202](Z4202-two-needless-fences.md).
 - [CK4: A link is left for a loss that ended while its server was paused](CK4-a-loss-is-judged-after-a-pause.md). Open. No sum or outcome is wrong, and the link returns after its hold-down.
@@ -81,9 +81,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
-- [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
+- [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. A few kinds of container are neither seen nor suspected.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
-- [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md). Partly mended. Such a drain is refused, unless the job is another user's.
+- [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md). Partly mended. Such a cable is not called free, unless the job is another user's and is stopped.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
 - [OG5: Another user can forge a nameplate](OG5-another-user-forges-a-nameplate.md). Partly mended. A made-up job still keeps a cable from being called free.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.

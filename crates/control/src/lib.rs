@@ -160,6 +160,8 @@ pub enum Reach {
     OtherUser,
     /// It is in another network namespace, and cannot be asked.
     OtherNamespace,
+    /// It stands for any job that may be on a cable where this machine's ranks cannot look.
+    Unseen,
 }
 
 impl OtherJob {

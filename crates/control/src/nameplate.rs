@@ -15,7 +15,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::time::{Duration, Instant};
 
-use graywire_os::cables::{self, Cable};
+use graywire_os::cables::{self, Cable, Sharing};
 use graywire_os::fork::Unshared;
 use graywire_os::local;
 use graywire_os::tuning::{MAX_READS, SHORT_PATIENCE};
@@ -28,6 +28,8 @@ use crate::listener::listed_name;
 use crate::{LinkUse, OtherJob, Reach, device};
 
 const PREFIX: &str = "gw-nic/";
+/// No job can have this name.
+const UNSEEN_JOB: &str = "(unseen)";
 /// Enough for an answer about 64 links.
 const MAX_ANSWER_BYTES: usize = 16 << 10;
 
@@ -106,8 +108,7 @@ impl Nameplate {
 
     /// Its job, as one that uses the `interface` of this namespace.
     fn as_user_of(&self, interface: &str, reach: Reach) -> OtherJob {
-        let link = LinkUse { interface: interface.into(), is_used: true, ..LinkUse::default() };
-        OtherJob { name: self.job.clone(), pid: self.pid, links: Some(vec![link]), reach }
+        user_of(&self.job, self.pid, interface, reach)
     }
 }
 
@@ -134,36 +135,42 @@ pub fn other_users(foreign: &[Nameplate]) -> Vec<OtherJob> {
         postcard::from_bytes(&bytes[..length]).ok()
     };
     let answers = BTreeMap::from_iter(lines.into_iter().filter_map(|it| Some((it.0, hear(it.1)?))));
-    let may_be_used = |plate: &&Nameplate| {
-        let is_it = |it: &LinkUse| it.is_used && device(&it.interface) == plate.interface;
-        answers.get(&process(plate)).is_none_or(|links| links.iter().any(is_it))
+    let uses = |plate: &Nameplate| {
+        // The routing table may send its payload by an interface that it has not named.
+        let said = answers.get(&process(plate)).map(|links| links.iter().filter(|it| it.is_used));
+        let used = said.map(|links| Vec::from_iter(links.map(|it| &it.interface[..])));
+        let used = used.unwrap_or(vec![&plate.interface]).into_iter();
+        Vec::from_iter(used.map(|it| plate.as_user_of(it, Reach::OtherUser)))
     };
-    let used = foreign.iter().filter(may_be_used);
-    once_each(used.map(|it| it.as_user_of(&it.interface, Reach::OtherUser)))
+    // One nameplate of each process that has answered is enough.
+    let mut heard = BTreeSet::new();
+    let is_new = |it: &&Nameplate| !answers.contains_key(&process(it)) || heard.insert(process(it));
+    once_each(foreign.iter().filter(is_new).flat_map(uses))
 }
 
-/// The jobs of other namespaces that have a macvlan of one of this namespace's interfaces, or the cable
-/// that one of those rests on, as far as this process can see theirs. They cannot be asked.
+/// The jobs of other namespaces that may send by one of this namespace's cables, as far as this process
+/// can see theirs. They cannot be asked. One more stands for those that it could not see.
 pub fn other_namespaces() -> Vec<OtherJob> {
-    let (lent, here) = (LazyCell::new(cables::lent), LazyCell::new(cables::all));
-    let mut uses = Vec::new();
-    for (pid, names) in local::listeners_elsewhere(PREFIX) {
-        let stand_ins = LazyCell::new(|| cables::stand_ins(pid).unwrap_or_default());
+    let (here, mut uses) = (Sharing::read(), Vec::new());
+    let elsewhere = local::listeners_elsewhere(PREFIX);
+    for (pid, names) in &elsewhere {
+        let there = LazyCell::new(|| cables::stand_ins(*pid).unwrap_or_default());
         for plate in names.iter().filter_map(|it| Nameplate::parse(it)) {
-            let interfaces = if plate.cable.is_borrowed() {
-                let lenders = lent.iter().filter(|it| it.address == plate.cable.address);
-                Vec::from_iter(lenders.map(|it| &it.name))
-            } else {
-                let is_its = |it: &Cable| stand_ins.get(&plate.cable.name) == Some(&it.name);
-                here.iter()
-                    .filter(|(_, it)| it.is_borrowed() && is_its(it))
-                    .map(|it| it.0)
-                    .collect()
+            let interfaces = match plate.cable.is_borrowed() {
+                true => here.lenders_to(plate.cable.address),
+                false => there.get(&plate.cable.name).map_or(vec![], |it| here.ways_of(it)),
             };
             uses.extend(interfaces.iter().map(|it| plate.as_user_of(it, Reach::OtherNamespace)));
         }
     }
+    let unseen = here.shared_unseen(&Vec::from_iter(elsewhere.iter().map(|it| it.0)));
+    uses.extend(unseen.into_iter().map(|it| user_of(UNSEEN_JOB, 0, it, Reach::Unseen)));
     once_each(uses.into_iter())
+}
+
+fn user_of(job: &str, pid: u32, interface: &str, reach: Reach) -> OtherJob {
+    let link = LinkUse { interface: interface.into(), is_used: true, ..LinkUse::default() };
+    OtherJob { name: job.into(), pid, links: Some(vec![link]), reach }
 }
 
 /// Gathers the links of each job's ranks under its first.

@@ -125,23 +125,31 @@ fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Op
                 return Err(refusal(format!("{}, and {objection}", who(other))));
             }
             if other.may_use(&interface) {
-                doubt = Some(format!("{}, and {}", who(other), remedy(other, &interface)));
+                doubt = Some(match remedy(other, &interface) {
+                    Some(remedy) => format!("{}, and {remedy}", who(other)),
+                    None => doubt.unwrap_or(format!(
+                        "{name} is not known to be free: its NIC is shared with containers or virtual \
+                         functions that cannot be seen from here. Check the counters of the switch's \
+                         port before you pull the cable"
+                    )),
+                });
             }
         }
     }
     Ok(doubt)
 }
 
-/// What an operator can do about an `other` job that may still use this `interface`.
-fn remedy(other: &OtherJob, interface: &str) -> String {
-    match (other.reach, other.uses_through(interface).next()) {
+/// What an operator can do about an `other` job that may still use this `interface`, if it is seen.
+fn remedy(other: &OtherJob, interface: &str) -> Option<String> {
+    Some(match (other.reach, other.uses_through(interface).next()) {
         (Reach::Own, None) => "has not left it".into(),
         (Reach::Own, Some(own)) => format!("has the same cable as {own}; drain that too"),
         (Reach::OtherUser, _) => "is another user's, who must drain it too".into(),
         (Reach::OtherNamespace, _) => {
             "has it in another network namespace, so only a drain there can confirm that".into()
         }
-    }
+        (Reach::Unseen, _) => return None,
+    })
 }
 
 /// Ends the drains of those `links` that had none at the `survey`.

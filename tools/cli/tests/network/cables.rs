@@ -10,7 +10,7 @@ use crate::site::{STEP_FOR_EVER, Site};
 use crate::{assert_says, kill_link};
 
 /// With no detector, nothing but a drain moves traffic.
-const QUIET: &str = "GRAYWIRE_DETECTION=off";
+pub const QUIET: &str = "GRAYWIRE_DETECTION=off";
 
 /// Starts a job on hosts 1 and 2 alone, with the key of the site's other jobs.
 fn step_beside(site: &Site, variables: &str) -> Vec<Process> {
@@ -71,7 +71,7 @@ fn a_job_that_the_operators_machine_cannot_see_keeps_its_only_link() {
 
 /// Drains `s1.n1`, which is not confirmed. The command would wait long for that, so it is ended.
 #[track_caller]
-fn is_left_by_all_but(site: &Site, job: &str) {
+pub fn is_left_by_all_but(site: &Site, job: &str) {
     let give = || site.hosts[0].start("$GRAYWIRE drain s1.n1");
     let mut order = give();
     eventually("only that job uses it", || {
@@ -85,7 +85,7 @@ fn is_left_by_all_but(site: &Site, job: &str) {
 }
 
 #[track_caller]
-fn is_drained_and_free(site: &Site) {
+pub fn is_drained_and_free(site: &Site) {
     site.drain(0, "s1.n1");
     assert!(!nic1_carries_payload(site, 1));
     eventually("it is called free", || sick_link(site, "s1.n1")["in_use"] == false);
@@ -169,7 +169,7 @@ fn another_users_job_holds_a_cable_until_that_user_drains_it() {
 }
 
 /// One on each of hosts 1 and 2, with the macvlan `subR` of each of these `rails`' NICs.
-fn containers(site: &Site, rails: &[usize]) -> [Machine; 2] {
+pub fn containers(site: &Site, rails: &[usize]) -> [Machine; 2] {
     [1, 2].map(|host| {
         let container = Machine::new();
         for rail in rails {
@@ -186,7 +186,7 @@ fn containers(site: &Site, rails: &[usize]) -> [Machine; 2] {
 }
 
 /// Starts the job `guest` on these `interfaces`.
-fn step_in(site: &Site, containers: &[Machine; 2], interfaces: &str) -> [Process; 2] {
+pub fn step_in(site: &Site, containers: &[Machine; 2], interfaces: &str) -> [Process; 2] {
     let job = format!("WORLD_SIZE=2 MASTER_ADDR=10.9.1.1 GRAYWIRE_INTERFACES={interfaces} {QUIET}");
     let ranks = [0, 1].map(|rank| {
         site.launch_on(

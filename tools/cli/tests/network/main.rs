@@ -2,6 +2,7 @@
 //! These need root, and skip themselves without it.
 
 mod cables;
+mod containers;
 mod doctor;
 mod drains;
 mod jobs;

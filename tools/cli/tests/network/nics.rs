@@ -6,6 +6,7 @@ use std::time::Duration;
 use graywire::connections::{Node, Receiver, Sender};
 use graywire::{Communicator, Settings};
 
+use crate::cables::{QUIET, is_left_by_all_but};
 use crate::machine::{Process, can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site, ends, together};
 use crate::{assert_says, kill_link};
@@ -408,6 +409,26 @@ fn among_those_a_cable_that_the_routing_table_still_needs_is_not_drained() {
     let _job = step_on_crossed_nics(&site);
     site.refuses_to_drain("s2.n0", "the routing table sends the payload of rank 5's nic0 by nic1");
     site.refuses_to_drain("s0.n0", "the routing table sends the payload of rank 1's nic1 by nic0");
+}
+
+#[test]
+fn among_those_another_users_job_holds_the_cable_that_it_is_routed_by() {
+    if !can_run(&["setpriv"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _wide = site.step(1, QUIET);
+    // Host 1 names only nic0, and its table sends to host 2's nic1 by its own nic1.
+    let theirs = "WORLD_SIZE=2 MASTER_ADDR=10.0.0.2 GRAYWIRE_LAUNCH=beside GRAYWIRE_JOB=theirs";
+    let stranger = site.as_other_user("");
+    let start = |rank: usize| {
+        let own = format!("RANK={rank} GRAYWIRE_INTERFACES=nic{rank} {stranger}");
+        site.launch(1, [rank + 1], &format!("{QUIET} {theirs} {own}"), STEP_FOR_EVER)
+    };
+    let _theirs = [0, 1].map(start);
+    let ask = format!("env {stranger} $GRAYWIRE status");
+    eventually("it steps", || site.hosts[1].attempt(&ask).1.contains(" at step"));
+    is_left_by_all_but(&site, "theirs");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use graywire::control::Needs;
+use graywire::control::{Needs, Reach};
 use graywire_link::SwitchId;
 use graywire_scenario::{Link, Target};
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Topology, VerdictSource};
@@ -100,6 +100,8 @@ pub fn diagnose(survey: &Survey) -> (Vec<FaultySwitch>, Vec<FaultyLink>) {
                     faulty.traffic_moved_to = detour(survey, rank, nics, &needs.avoided);
                 }
                 let others = survey.other_jobs.get(&server).into_iter().flatten();
+                // Only of a drained link is it asked whether the cable is free.
+                let others = others.filter(|it| faulty.drained || it.reach != Reach::Unseen);
                 let users = others.filter(|it| {
                     faulty.place.interface.as_ref().is_some_and(|name| it.may_use(name))
                 });
