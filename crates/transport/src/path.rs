@@ -2,7 +2,8 @@
 //!
 //! A host cannot see which spine its frames cross, but it can ask for another: the leaf adds the
 //! frame's path number to its choice, as a real one would hash in a flow label. So a flow that keeps
-//! losing frames, or gets no answers, tries the next path until one is clean.
+//! losing frames, or gets no answers, tries the next path until one is clean. If the peer turns out to have been
+//! only late, the move is undone, as the Eifel response (RFC 4015) undoes a timeout.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ const CLOSE_FRAMES: u32 = 2048;
 const PATIENT_PROBES: u32 = 2;
 /// The leaves' own choice balances the spines exactly, so a flow goes back to it after this long.
 const AWAY: Duration = Duration::from_secs(10);
+/// A frame has seven bits for its path.
+const PATHS: u8 = 128;
 
 /// The path that acknowledgements take when data takes `path`. It changes half as often, so that
 /// successive paths try every pairing even of two spines.
@@ -48,6 +51,8 @@ pub(crate) struct PathSelector {
     moved_at: Time,
     /// For how many more transmissions a loss would be the second in a row.
     cautious_frames: u32,
+    /// The first two as they were before the present silence moved it.
+    before_silence: Option<(u8, Time)>,
 }
 
 impl PathSelector {
@@ -60,6 +65,9 @@ impl PathSelector {
             (self.number, self.moved_at) =
                 (if looks { (unanswered_probes / 2) as u8 } else { 0 }, now);
         } else if unanswered_probes > PATIENT_PROBES {
+            if unanswered_probes == PATIENT_PROBES + 1 {
+                self.before_silence = Some((self.number, self.moved_at));
+            }
             self.step(now);
         } else if now - self.moved_at > AWAY {
             self.number = 0;
@@ -82,6 +90,20 @@ impl PathSelector {
         {
             // To be wrong costs a gray spine's losses, and to ask again a stall.
             firewall.suspected_until = now + 10 * AWAY;
+        }
+    }
+
+    /// Learns that something is being sent again, so that no answer can show what became of it on the former path.
+    pub fn handle_repeat(&mut self) {
+        self.before_silence = None;
+    }
+
+    /// Ends a silence. `clean_answer` is the path that the answer came by, unless it shows a loss. If that is the former
+    /// path's way back, both ways work. A peer that computes is often so late, and each further port costs a copy.
+    pub fn end_silence(&mut self, clean_answer: Option<u8>) {
+        let was_sound = |it: &(u8, Time)| clean_answer == Some(reverse(it.0 % PATHS));
+        if let Some(former) = self.before_silence.take().filter(was_sound) {
+            (self.number, self.moved_at) = former;
         }
     }
 

@@ -59,7 +59,7 @@ pub(crate) struct Receiver {
     early: VecDeque<Option<Early>>,
     /// The serial of the latest frame.
     echo: u16,
-    /// The path that it took.
+    /// The path that it took, or that of the frame which is still owed an answer.
     path: u8,
     /// The highest serial, which a frame that was overtaken does not set back.
     newest: u16,
@@ -226,7 +226,8 @@ impl Receiver {
         }
         self.echo = segment.serial.wrapping_add(frames).wrapping_sub(1);
         self.newest = if missing < 0 { self.newest } else { self.echo };
-        (self.path, self.wants_detour) = (frame.path, segment.detour);
+        self.path = if self.ack_due { self.path } else { frame.path };
+        self.wants_detour = segment.detour;
         self.arrived_at = now.min(context.arrived_at);
         self.largest_bytes = self.largest_bytes.max(segment.payload.len());
         self.arrivals = self.arrivals.saturating_add(frames.into());

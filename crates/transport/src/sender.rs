@@ -188,6 +188,7 @@ impl Sender {
     /// Begins every undelivered message again, in a new stream.
     fn restart(&mut self, context: &mut FlowContext) {
         self.outbox.rewind();
+        self.path.handle_repeat();
         self.progress = StreamState::new(context, self.id.peer);
         self.window.reopen(&context.config);
         self.probe_due = false;
@@ -323,6 +324,9 @@ impl Sender {
         }
         let probes = if reason == Reason::Probe { *unanswered_probes } else { 0 };
         let path = if config.repath { self.path.choose(now, probes, &context.firewall) } else { 0 };
+        if reason == Reason::Probe && (!bare || cut.bytes == 0) {
+            self.path.handle_repeat();
+        }
         Some(Outbound {
             to: self.id.peer,
             length: segment.write(

@@ -20,7 +20,7 @@ impl Endpoint {
             FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
             FrameKind::Train => self.open_train(frame),
             FrameKind::Ack if is_ack_copy(frame.body) => self.handle_copy(now, frame.body),
-            FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
+            FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, Some(frame.path)),
             _ => None,
         };
         self.context.counters.frames_rejected += u64::from(taken.is_none());
@@ -100,11 +100,12 @@ impl Endpoint {
         }
     }
 
-    fn handle_ack(&mut self, now: Time, peer: Rank, body: &[u8], is_straight: bool) -> Option<()> {
+    /// A copy has no `path`.
+    fn handle_ack(&mut self, now: Time, peer: Rank, body: &[u8], path: Option<u8>) -> Option<()> {
         let ack = Ack::parse(body)?;
         let id = FlowId { peer, urgent: ack.urgent };
         let known = self.with_sender(id, |sender, context| {
-            if sender.handle_ack(now, context, &ack, body) && is_straight {
+            if sender.handle_ack(now, context, &ack, (body, path)) && path.is_some() {
                 context.detours.note_straight_answer(peer);
             }
         });
@@ -115,7 +116,7 @@ impl Endpoint {
     fn handle_copy(&mut self, now: Time, body: &[u8]) -> Option<()> {
         let AckCopy { from, to, ack } = AckCopy::parse(&self.context.signer, body)?;
         if to == self.context.config.rank {
-            return self.handle_ack(now, from, ack, false);
+            return self.handle_ack(now, from, ack, None);
         }
         self.context.events.push_back(TransportEvent::AckCopy(to, Bytes::copy_from_slice(body)));
         Some(())

@@ -12,13 +12,14 @@ use crate::mtu::MAX_PROBES;
 use crate::tally::{FrameCounts, PathCounts};
 
 impl Sender {
-    /// Takes `ack`, which was parsed from `body`, and says whether it is of the present stream.
+    /// Takes `ack`, which was parsed from `body`, and says whether it is of the present stream. It has no
+    /// `path` if it has come by other NICs.
     pub fn handle_ack(
         &mut self,
         now: Time,
         context: &mut FlowContext,
         ack: &Ack<'_>,
-        body: &[u8],
+        (body, path): (&[u8], Option<u8>),
     ) -> bool {
         let progress = &mut self.progress;
         let expected = ack.expected.wrapping_sub(progress.origin);
@@ -34,13 +35,19 @@ impl Sender {
         } else if progress.receiver != Some(ack.incarnation) || expected < first {
             context.counters.frames_discarded += 1;
         } else {
-            self.advance(now, context, expected, ack);
+            self.advance(now, context, expected, (ack, path));
             return true;
         }
         false
     }
 
-    fn advance(&mut self, now: Time, context: &mut FlowContext, expected: u64, ack: &Ack<'_>) {
+    fn advance(
+        &mut self,
+        now: Time,
+        context: &mut FlowContext,
+        expected: u64,
+        (ack, path): (&Ack<'_>, Option<u8>),
+    ) {
         let flight = &mut self.progress.flight;
         let flying_bytes = flight.flying_bytes();
         let news = flight.acknowledge(expected, ack, context.config.recovery);
@@ -77,6 +84,7 @@ impl Sender {
         }
         let probes = std::mem::take(&mut self.progress.unanswered_probes);
         self.path.handle_answer(now, (sent, probes), &mut context.firewall);
+        self.path.end_silence(path.filter(|_| news.lost == 0));
         let target = context.queue_target.update(now, &context.config, &news);
         let feedback =
             self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes, target);
