@@ -4,6 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use graywire_wire::Time;
+use nix::sched::sched_getcpu;
 use parking_lot::MutexGuard;
 
 use super::Driver;
@@ -88,6 +89,11 @@ impl Driven for Caller<'_> {
             return Break(Ok(turn.wake));
         }
         Continue(Turn { coalesce: turn.coalesce.map(|it| it.min(self.until)), ..turn })
+    }
+
+    fn handle_taken_offer(&mut self, now: Time) {
+        // The next turn finds it if the engine has stopped.
+        let _ = self.driver.with_core(|core| self.poller.crowding.handle_return(now, core.peers()));
     }
 
     fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End> {
@@ -211,7 +217,10 @@ impl Driver {
 impl Caller<'_> {
     fn drive(mut self, polling: &mut Polling) -> Result<Time, Error> {
         if polling.is_ever_allowed() {
-            self.driver.with_core(Core::announce_polling)?;
+            self.driver.with_core(|core| {
+                core.announce_polling();
+                core.peers().publish_core(sched_getcpu().ok());
+            })?;
         }
         polling.begin_call(now());
         let end = event_loop::run(&mut self, polling);

@@ -18,6 +18,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::Mutex;
 
+use super::crowding::Crowding;
 use crate::now;
 
 /// The longest that the engine goes unattended when the next call does not come.
@@ -32,6 +33,7 @@ pub struct Poller {
     /// Whether it left small calls open then, and whether it was soon back for them when it had last done that.
     pub left_calls: bool,
     pub comes_back: bool,
+    pub crowding: Crowding,
     reminder_at: Time,
 }
 
@@ -87,6 +89,7 @@ pub fn create_pollers(
             left_at: Time::ZERO,
             left_calls: false,
             comes_back: false,
+            crowding: Crowding::default(),
             reminder_at: Time::ZERO,
         },
         interest,

@@ -36,6 +36,9 @@ pub trait Driven {
     fn is_beside_caller(&self, _now: Time) -> bool {
         false
     }
+
+    /// Learns that it has `now` got back a core that it had offered, and that another thread has used.
+    fn handle_taken_offer(&mut self, _now: Time) {}
 }
 
 /// What came of one turn.
@@ -100,6 +103,9 @@ fn take_turns<D: Driven>(
                 let back = now();
                 if Polling::is_lost(ended, back) && !driven.is_beside_caller(back) {
                     polling.handle_yield(ended, back);
+                }
+                if Polling::is_taken(ended, back) {
+                    driven.handle_taken_offer(back);
                 }
             }
             is_polling = true;

@@ -119,7 +119,12 @@ impl Polling {
         self.call.iter_mut().for_each(|it| it.is_link_bound = true);
     }
 
-    /// Whether an offer of the core, which lasted `from` that time `until` this, has cost a time slice.
+    /// Whether another thread has taken an offer of the core, which lasted `from` that time `until` this.
+    pub(super) fn is_taken(from: Time, until: Time) -> bool {
+        until - from > BUSY_POLL / 5
+    }
+
+    /// Whether that has cost a time slice.
     pub(super) fn is_lost(from: Time, until: Time) -> bool {
         until - from > SPIN / 2
     }
