@@ -168,6 +168,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [network-cost.md](network-cost.md): what packets cost, and the cliff that a stock kernel's socket buffers were.
 - [carried-calls.md](carried-calls.md): small calls need no plan. Their inputs were also their votes, which saved two hops and cost a promise, so that was undone.
 - [short-calls.md](short-calls.md): why 1 MiB had become slower, what a short call does without, and what each packet still costs.
+- [late-peers-and-shared-cores.md](late-peers-and-shared-cores.md): a rank that computed moved its peers' flows to ports that cannot splice; two callers on one core; what PyTorch itself adds to a call.
 - [calm-turns.md](calm-turns.md): failure handling was only 6% of a small call's instructions, and the transport and the router are over half.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
 - [whole-steps.md](whole-steps.md): DDP lost to threads that spun and sat on the backward pass's core; what remains is the cost of each byte.

@@ -5,6 +5,7 @@ import copy
 import io
 import os
 import pickle
+import re
 import signal
 import time
 from datetime import timedelta
@@ -142,6 +143,30 @@ def test_ddp_trains_complex_parameters(job, views):
             assert torch.allclose(layer.weight.grad, torch.tensor(1 - 2j))
         backend = dist.group.WORLD._get_backend(torch.device("cpu"))
         assert backend.allocate_tensor(COUNT, torch.complex64, torch.device("cpu")).is_complex()
+
+    job.run(main)
+
+
+@needs_backend
+def test_ranks_that_are_alone_on_their_servers_get_private_huge_pages(job):
+    def main():
+        init()
+        pairs = [dist.new_group([it, it + 2]) for it in range(2)]
+        layer = nn.Linear(1024, COUNT // 1024, bias=False)
+        model = DistributedDataParallel(
+            layer, process_group=pairs[dist.get_rank() % 2], gradient_as_bucket_view=True
+        )
+        for _ in range(3):
+            model.zero_grad()
+            model(torch.full([1024], float(dist.get_rank()))).sum().backward()
+            assert (layer.weight.grad == 1 + dist.get_rank() % 2).all()
+        mappings = re.findall(
+            r"(?ms)^(\w+)-(\w+) .*?^VmFlags:(.*?)$", Path("/proc/self/smaps").read_text()
+        )
+        address = layer.weight.grad.data_ptr()
+        (flags,) = (it.split() for a, b, it in mappings if int(a, 16) <= address < int(b, 16))
+        assert "sh" not in flags
+        assert ("hg" in flags) == Path("/sys/kernel/mm/transparent_hugepage").exists()
 
     job.run(main)
 

@@ -52,7 +52,7 @@ class GraywireBackend(Backend):
         if dtype.is_complex and caller and caller.f_globals["__name__"].startswith("torch."):
             # DDP's reducer needs complex numbers as pairs of reals, and makes only its own memory so.
             size, dtype = 2 * size, dtype.to_real()
-        return allocate(self.communicator, size, dtype, device)
+        return allocate(self.communicator, size, dtype, device, lasts=True)
 
     def split(self, _store: dist.Store, ranks: list[int], opts: Any) -> "GraywireBackend | None":
         if self.rank() not in ranks:

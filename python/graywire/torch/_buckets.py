@@ -3,8 +3,10 @@
 PyTorch lets a backend allocate that memory, but by default asks none. See ``journal/buckets.md``.
 """
 
+import contextlib
 import functools
 import math
+import mmap
 import os
 import sys
 from collections.abc import Sequence
@@ -24,18 +26,29 @@ from graywire.torch._sums import note_bucket
 from graywire.torch._wrappers import is_ours
 
 _FSDP2 = "torch.distributed.fsdp._fully_shard"
+_HUGE_PAGE_BYTES = 2 << 20
 
 
 def allocate(
-    communicator: Communicator, count: int, dtype: torch.dtype, device: torch.device
+    communicator: Communicator,
+    count: int,
+    dtype: torch.dtype,
+    device: torch.device,
+    *,
+    lasts: bool = False,
 ) -> Tensor:
-    """Like ``torch.empty``."""
-    is_on_cpu = device.type == "cpu" and count > 0
-    memory = bucket_of(communicator._native, count * dtype.itemsize) if is_on_cpu else None
-    if memory is None:
-        return torch.empty(count, dtype=dtype, device=device)
-    note_bucket(memory)
-    return torch.frombuffer(memory, dtype=dtype)
+    """Like ``torch.empty``. One that ``lasts`` for many steps has huge pages, even on a lone rank."""
+    size = count * dtype.itemsize if device.type == "cpu" else 0
+    if size > 0 and (memory := bucket_of(communicator._native, size)):
+        note_bucket(memory)
+        return torch.frombuffer(memory, dtype=dtype)
+    if lasts and size >= _HUGE_PAGE_BYTES:
+        pages = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+        # A kernel may be built without them.
+        with contextlib.suppress(OSError):
+            pages.madvise(mmap.MADV_HUGEPAGE)
+        return torch.frombuffer(pages, dtype=dtype)
+    return torch.empty(count, dtype=dtype, device=device)
 
 
 def serve_ddp() -> None:
