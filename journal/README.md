@@ -94,6 +94,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [uplinks.md](uplinks.md): how a switch takes a gray uplink out of ECMP, and why it cannot edit the next-hop groups itself.
 - [quiet-agent.md](quiet-agent.md): what a port's processor time goes on, and what a rest, fewer reads and one budget save.
 - [sick-switches.md](sick-switches.md): detours while FRR catches up, 32 ports in doubt at once, and full-size probes.
+- [rigs-in-step.md](rigs-in-step.md): agents over hundreds of onsets, the lock that made uplinks late, runs among thin traffic, and large tables.
 - [link-health-next.md](link-health-next.md): the design that is still to be built, piece by piece.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
 ## Old words

@@ -2161,3 +2161,8 @@ Wholly new tests were mostly not read, nor was the fabric's new wire beyond its 
 
 `test_bad_input_is_named_and_loses_nothing` gives `use_collectives=False` to `dcp.save` only from PyTorch 2.9 on. On 2.8 there is no such argument, and Python refuses it by name. The test had not got that far there: it failed on the case before, which is now mended in the `Writer`. On later releases it is unchanged.
 `test_the_sick_rank_is_named` has one more case, and each case's model has a hook that adds zeros to a gradient. Not yet read by another.
+
+## The fabric rig's reading of verdicts
+
+Not yet read by another. `Job.verdicts` in `python/checks/fabric` sorted all ranks' lines by their text, and now reads each rank's log in its own order. The old way [invented verdicts](rigs-in-step.md#three-false-verdicts). Any rank's change from fit to faulty still counts, and no limit changed.
+A fault that has not been left at the end of `--fault-s` now goes on until 1.4 s, so a late onset gets a time where it had none. It is late either way.

@@ -131,6 +131,7 @@ All 1.07e9 elements were exact, and no healthy link was left.
 
 ## What is left
 
+- [Later runs](rigs-in-step.md) had no late uplink or spine.
 - No row has its 300 onsets. A spine's takes 15 s, since agents and job start afresh after every two.
 - A leaf that loses what it *receives* was not run. Its 32 hosts then each judge alone, so one may be late about once in 50 such faults, by the wait for a first loss.
 - Detours were not run under IPv6, in a VRF, with BIRD, or with a large table, which is read whole at each decision.

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -97,13 +98,21 @@ class Session(contextlib.ExitStack):
             spans = ((it.began, it.ended + AFTERMATH_S) for it in self.faults if link in it.links)
             if not any(began <= at <= ended for began, ended in spans):
                 found.add(link)
+                self._explain(link, "condemned", at)
         ends = [it.ended for it in self.job.steps()]
         for access in [] if self.is_idle else self.fabric.shape.access:
             for since, until in self.counters.silences(access.ways, self.began, now, FALSE_QUIET_S):
                 was_struck = any(access.name in it.links and it.began < until for it in self.faults)
                 if sum(since < it < until for it in ends) >= 2 and not was_struck:
                     found.add(access.name)
+                    self._explain(access.name, f"quiet for {until - since:.1f} s", since)
         return found
+
+    def _explain(self, link: str, what: str, at: float) -> None:
+        faults = (f"{' '.join(it.links)} at {it.began - at:+.2f} s" for it in self.faults)
+        said = (f"{it.node}: {it.text}" for it in self.agents.lines if abs(it.at - at) < 0.1)
+        title = f"  false: {link} was {what}; faults began on {', '.join(faults)}"
+        print(title, *said, sep="\n    ", file=sys.stderr, flush=True)
 
     def busy_share(self) -> float:
         """Of the cores that the rig may use, by anyone. Near 1, it measures nothing about links."""

@@ -108,14 +108,16 @@ class Job:
         return statistics.median([it.seconds for it in self.steps(start, end)] or [math.inf])
 
     def verdicts(self) -> list[tuple[float, str]]:
-        """When each link's own server logged it as faulty, having held it to be fit."""
-        offset, found, faulty = time.monotonic() - time.time(), [], set()
-        for when, server, nic, state in sorted(_VERDICT.findall(self.log())):
-            if state == "fit":
-                faulty.discard(server + nic)
-            elif server + nic not in faulty:
-                faulty.add(server + nic)
-                found.append(
-                    (datetime.fromisoformat(f"{when}+00:00").timestamp() + offset, server + nic)
-                )
-        return found
+        """When a rank of each link's own server logged it as faulty, having held it to be fit."""
+        offset, found = time.monotonic() - time.time(), []
+        # Each log is read in its own order: a verdict may be amended and lifted in one millisecond.
+        for rank in range(self._size):
+            faulty = set[str]()
+            for when, server, nic, state in _VERDICT.findall(self._file(rank, "log").read_text()):
+                if state == "fit":
+                    faulty.discard(server + nic)
+                elif server + nic not in faulty:
+                    faulty.add(server + nic)
+                    at = datetime.fromisoformat(f"{when}+00:00").timestamp()
+                    found.append((at + offset, server + nic))
+        return sorted(found)
