@@ -15,15 +15,18 @@ fn path_after(bytes: usize, late_ms: u32, dead: [&[u8]; 2]) -> u8 {
     let mut peers = [0, 1].map(|it| Peer::new(LINKS.config(it, Recovery::Selective)));
     let (mut now, mut out, mut sockets) = (Time::ZERO, vec![0; 1 << 16], [vec![], vec![]]);
     peers[1].endpoint.send(now, 0, 1, message(1, bytes), false);
+    let mut is_answered = false;
     while !peers[1].endpoint.is_drained() {
         now = now + MS;
         assert!(now < Time::ZERO + 5000 * MS, "the flow stalled");
         for rank in usize::from(now < Time::ZERO + late_ms * MS)..2 {
             for frame in std::mem::take::<Vec<Vec<u8>>>(&mut sockets[rank]) {
                 peers[rank].handle_frame(now, &Frame::parse(&frame).unwrap());
+                is_answered |= rank == 1;
             }
             while let Some((_, length)) = peers[rank].poll_frame(now, true, &mut out) {
                 let passes = !dead[1 - rank].contains(&Frame::parse(&out[..length]).unwrap().path);
+                assert!(passes || rank == 0 || !is_answered, "it has gone back to a dead path");
                 sockets[1 - rank].extend(passes.then(|| out[..length].to_vec()));
             }
         }
