@@ -125,3 +125,4 @@ So it takes away the bad jobs of a busy machine. **On the idle one it showed no 
 | 64 KiB | Turin, 4 x 1: 262 and 487 µs against 91. On 2 x 8 no function has over 11 µs of a call | [The commit](short-calls.md#what-stands-in-the-way) |
 | 1 MiB after a pause | Turin, 4 x 1, through PyTorch: 1,376 µs after 5 ms of computing, and 1,096 in a loop | Not traced. The workers have gone to sleep by then |
 | Slow jobs of 1 MiB on 2 x 8 | Turin: whole jobs took 3,200 to 3,500 µs a call, and others 1,400 to 1,600. One of them had detection off, and its ranks on cores of their own | Not traced. Profiles of others showed only more waiting, while other work took their cores |
+| A job's first calls of 1 MiB on 2 x 8 | Turin, nine jobs: the first 80 calls took 1,580 to 3,190 µs and 13 to 21 packets a NIC, and the third 80 took 1,240 to 1,650 and 7 to 9 | The extra packets are probably the links' first tests. The race times only 40 calls, unless it is given `bf16:1Mx300` |
