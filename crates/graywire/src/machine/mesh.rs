@@ -18,7 +18,7 @@ use graywire_os::local;
 use graywire_os::spare::SpareCores;
 use graywire_os::tuning::RETRY;
 use graywire_wire::Time;
-use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll, ppoll};
 use nix::sys::socket::{
     self, AddressFamily, Backlog, ControlMessage, MsgFlags, SockFlag, SockType, UnixAddr,
 };
@@ -54,6 +54,10 @@ struct Connection {
 /// The number is that of the messages' format.
 fn prefix() -> String {
     format!("graywire-links/2/{}/", nix::unistd::geteuid())
+}
+
+fn has_lapsed(lease: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(lease.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
 }
 
 /// What the ranks that run already say of their links. One that is paused is not waited for long.
@@ -110,12 +114,7 @@ impl Mesh {
             let is_ready = |file: &dyn AsFd| ready.contains(&file.as_fd().as_raw_fd());
             let at = now();
             may_accept = !is_ready(&self.listener) || self.accept();
-            for (&peer, Connection { lease, .. }) in &self.peers {
-                if lease.as_ref().is_none_or(|it| is_ready(it)) {
-                    self.election.handle_lapse(peer);
-                }
-            }
-            ready.iter().for_each(|&peer| self.read(peer));
+            self.hear(&ready);
             if is_ready(&eventfd) {
                 let _ = eventfd.read(&mut [0; 8]);
             }
@@ -148,6 +147,23 @@ impl Mesh {
         let _ = ppoll(&mut polled, Some(timeout.into()), None);
         let ready = polled.iter().filter(|it| it.any().unwrap_or(true));
         ready.map(|it| it.as_fd().as_raw_fd()).collect()
+    }
+
+    /// Takes the messages and the lapsed leases among the descriptors that are `ready`.
+    fn hear(&mut self, ready: &[RawFd]) {
+        for (&peer, Connection { lease, .. }) in &self.peers {
+            if lease.as_ref().is_none_or(|it| ready.contains(&it.as_raw_fd())) {
+                self.election.handle_lapse(peer);
+            }
+        }
+        for &peer in ready {
+            self.read(peer);
+            // This thread of the peer's may run while its prober does not. If a notice renewed the
+            // lease, two such ranks would hand their duties back and forth without end.
+            if self.peers.get(&peer).and_then(|it| it.lease.as_ref()).is_some_and(has_lapsed) {
+                self.election.handle_lapse(peer);
+            }
+        }
     }
 
     /// Fails if the process is out of descriptors.
@@ -214,5 +230,67 @@ impl Mesh {
         if let Err(error) = unsaved.into_iter().try_for_each(|(device, words)| words.save(device)) {
             log::write_unkept_verdict(&error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use graywire_engine::Claim;
+    use nix::sys::timerfd::{ClockId, Expiration, TimerFlags};
+
+    use super::*;
+    use crate::machine::word::Words;
+
+    /// One of two ranks, each of which owns one of two links.
+    fn rank(number: u32) -> Mesh {
+        let post = |device| {
+            let is_owner = device == u64::from(number);
+            let claim = Some(Claim { is_owner, ..Claim::default() });
+            Post { device, claim, is_on_duty: is_owner, words: Words::default() }
+        };
+        let lease = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC).unwrap();
+        Mesh::listen(Election::new((0, number, 0), vec![post(0), post(1)]), lease.into()).unwrap()
+    }
+
+    /// Gives each a hundred turns, and returns the changes of its duties.
+    fn changes(ranks: &mut [Mesh; 2]) -> [Vec<(usize, bool)>; 2] {
+        let (eventfd, mut changes) = (crate::machine::new_eventfd().unwrap(), [vec![], vec![]]);
+        for turn in 0..200 {
+            let mesh = &mut ranks[turn % 2];
+            mesh.hear(&mesh.wait(&eventfd, false, Some(Time::ZERO)));
+            mesh.election.advance(now());
+            mesh.write();
+            while let Some((link, News::Duty(is_on_duty))) = mesh.election.poll_news() {
+                changes[turn % 2].push((link, is_on_duty));
+            }
+        }
+        changes
+    }
+
+    #[test]
+    fn two_ranks_whose_probers_both_stall_change_their_duties_once_and_then_back() {
+        let mut ranks = [rank(0), rank(1)];
+        let (kind, flags) = (SockType::SeqPacket, SockFlag::SOCK_NONBLOCK);
+        let (one, other) = socket::socketpair(AddressFamily::Unix, kind, None, flags).unwrap();
+        for (mesh, socket) in ranks.iter_mut().zip([one, other]) {
+            let peer = mesh.add(socket).unwrap();
+            mesh.election.greet(Time::ZERO, peer);
+        }
+        assert_eq!(changes(&mut ranks), [[]; 2]);
+
+        let at_once = Expiration::OneShot(Duration::from_nanos(1).into());
+        for Mesh { lease, .. } in &ranks {
+            lease.set(at_once, nix::sys::timerfd::TimerSetTimeFlags::empty()).unwrap();
+            poll(&mut [PollFd::new(lease.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE).unwrap();
+        }
+        assert_eq!(changes(&mut ranks), [[(1, true)], [(0, true)]]);
+
+        for mesh in &mut ranks {
+            mesh.lease.unset().unwrap();
+            mesh.election.handle_news(now(), 0, News::Late);
+        }
+        assert_eq!(changes(&mut ranks), [[(1, false)], [(0, false)]]);
     }
 }
