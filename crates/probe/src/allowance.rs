@@ -20,8 +20,6 @@ const FOR_A_FRAME: [f32; 2] = [0.02, 0.01];
 /// are dear, and thin payload shows only a heavy loss of them in time, which a few confirm.
 const LEAST_CREDIT: [f32; 2] = [FRAMES_TO_RETURN as f32, 64.0];
 const MEMORY: Duration = Duration::from_secs(1);
-/// A quarter of what a link is owed in that time.
-const THIN_FRAMES: f32 = 1600.0;
 /// A lost probe pays for so many, or for a quarter of the credit if that is less. A gray link loses
 /// one in 200.
 const FOR_A_LOSS: f32 = 1000.0;
@@ -76,11 +74,6 @@ impl Allowance {
             Size::Small if !self.is_contended || !self.is_beside_payload(now) => 1.0,
             _ => 1.0 - self.debts[size as usize] / self.credit(now, size),
         }
-    }
-
-    /// Whether payload is moving, and what the link is owed would be many times its frames.
-    pub fn is_thin(&self, now: Time) -> bool {
-        self.frames(now) < THIN_FRAMES && self.carried_at.is_some_and(|at| now - at < DEADLINE / 2)
     }
 
     fn is_beside_payload(&self, now: Time) -> bool {

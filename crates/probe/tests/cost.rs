@@ -368,28 +368,28 @@ fn thin_payload_that_all_links_lose_a_little_of_draws_few_probes() {
     assert_eq!(job.verdicts, []);
 }
 
-/// Each link can carry 280 jumbo frames a second, and the job wants more.
+/// Each link can carry 1,400 or 700 jumbo frames a second, and the job wants more.
 #[test]
-fn a_call_that_waits_for_slow_paths_is_not_outnumbered_by_small_probes() {
-    let mut job = Job::new(Links { rate: Rate(20_000_000), frame_bytes: 8900, ..DIRECT }, 4, 1);
-    for nic in &mut job.star.hosts {
-        nic.prober.never_rest();
-        nic.prober.handle_call(Time::ZERO);
-    }
-    let mut frames_before = 0;
-    for step in 0..800 {
-        if step == 300 {
-            job.star.hosts[0].probed_at.clear();
-            frames_before = job.star.hosts[0].transport.counters().frames_sent;
+fn a_path_that_a_call_fills_with_few_frames_is_left_in_time() {
+    for (seed, fault) in (0..8).zip([down(0.005), up(0.005)].into_iter().cycle()) {
+        let (rate, queue_frames) = [(100_000_000, 256), (50_000_000, 8)][seed as usize / 4];
+        let links = Links { rate: Rate(rate), frame_bytes: 8900, queue_frames, ..DIRECT };
+        let mut job = Job::new(links, 4, seed);
+        for nic in &mut job.star.hosts {
+            nic.prober.never_rest();
+            nic.prober.handle_call(Time::ZERO);
         }
-        if job.star.hosts[0].transport.backlog_bytes() < 100_000 {
-            send_round_the_ring(&mut job, 100);
+        for ms in 0..2200 {
+            if ms == 2000 {
+                job.star.faults[0] = fault;
+            }
+            if job.star.hosts[0].transport.backlog_bytes() < 100_000 {
+                send_round_the_ring(&mut job, 100);
+            }
+            job.run(MS);
         }
-        job.run(10 * MS);
+        assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
     }
-    let frames = job.star.hosts[0].transport.counters().frames_sent - frames_before;
-    let probes = job.star.hosts[0].probed_at.len() as u64;
-    assert!(frames > 1200 && 2 * probes < frames, "{probes} probes and echoes, {frames} frames");
 }
 
 #[test]
