@@ -22,7 +22,7 @@ const LEAST_CREDIT: [f32; 2] = [FRAMES_TO_RETURN as f32, 64.0];
 const MEMORY: Duration = Duration::from_secs(1);
 /// A lost probe pays for so many, or for a quarter of the credit if that is less. A gray link loses
 /// one in 200.
-const FOR_A_LOSS: f32 = 1000.0;
+pub(crate) const FOR_A_LOSS: f32 = 1000.0;
 
 #[derive(Default)]
 pub(crate) struct Allowance {

@@ -55,15 +55,15 @@ impl Backoff {
         self.price
     }
 
-    /// Raises the price if the whole server `is_jammed`, and otherwise lets it fall.
-    pub fn review(&mut self, now: Time, is_jammed: bool, round: Duration) {
+    /// Raises the price if the whole server is jammed, which gives its time of `doubling`, and otherwise lets it fall.
+    pub fn review(&mut self, now: Time, doubling: Option<Duration>) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         if self.price <= 1.0 || self.loss > CHOKING_LOSS[0] {
             self.renewed_at = now;
         }
         let fading = (-elapsed.div_duration_f32(CONGESTED_FOR)).exp2();
-        let rise = elapsed.div_duration_f32(round).min(1.0).exp2();
-        self.price = (self.price * if is_jammed { rise } else { fading }).clamp(1.0, MOST_PRICE);
+        let rise = doubling.map(|it| elapsed.div_duration_f32(it).min(1.0).exp2());
+        self.price = (self.price * rise.unwrap_or(fading)).clamp(1.0, MOST_PRICE);
         self.loss *= fading;
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use graywire_wire::{Rate, Time};
 
+use crate::allowance::FOR_A_LOSS;
 use crate::signal::{SMALL_BYTES, Size};
 use crate::tolerance::{DEADLINE, EXCESS, TO_PASS};
 
@@ -46,7 +47,7 @@ pub(crate) struct Budget {
     /// The part of that which is for probes that no test needs. It is less while cores are busy.
     pub room: f32,
     /// How many times its cost a probe is charged.
-    pub price: u32,
+    price: u32,
     /// The processor's time that sending one has lately taken. It limits only probes that no
     /// test needs, so that a slow machine still ends its tests, and takes a mended link back.
     sending: Duration,
@@ -57,7 +58,9 @@ pub(crate) struct Budget {
     has_timed_full: bool,
     /// How many small probes have the bytes of a full one.
     small_in_full: u32,
+    /// What probes have cost, and what the price has added to that.
     spent: Duration,
+    surcharge: Duration,
     refilled_at: Time,
     share: f32,
     kind: Share,
@@ -77,6 +80,7 @@ impl Budget {
             has_timed_full: false,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
             spent: Duration::ZERO,
+            surcharge: Duration::ZERO,
             refilled_at: Time::ZERO,
             share: 0.0,
             kind: Share::Unused,
@@ -143,13 +147,43 @@ impl Budget {
 
     /// Adds the present share of `time`.
     pub fn credit(&mut self, time: Duration) {
-        self.spent = self.spent.saturating_sub(time.mul_f32(self.share));
+        self.repay(time.mul_f32(self.share));
+    }
+
+    /// Takes a lost probe that speaks against the link. So a test that keeps finding losses goes on to
+    /// its verdict, however much false alarms have spent. Their half of the bucket gets nothing back.
+    pub fn note_evidence(&mut self) {
+        if self.is_measured {
+            let refund = self.costs[Size::Small as usize].mul_f32(FOR_A_LOSS);
+            self.repay(refund.min(self.debt().saturating_sub(BURST / 2)));
+        }
+    }
+
+    fn repay(&mut self, time: Duration) {
+        self.spent = self.spent.saturating_sub(time.saturating_sub(self.surcharge));
+        self.surcharge = self.surcharge.saturating_sub(time);
+    }
+
+    pub fn price(&self) -> u32 {
+        self.price
+    }
+
+    /// What a price has added lapses as it falls. Otherwise one train in a jam would be paid off for a minute.
+    pub fn set_price(&mut self, price: u32) {
+        if price < self.price {
+            self.surcharge = self.surcharge * (price - 1) / (self.price - 1);
+        }
+        self.price = price;
+    }
+
+    fn debt(&self) -> Duration {
+        self.spent + self.surcharge
     }
 
     /// How many background probes of `size` may go in `interval`. They leave some of the rate to refill the bucket,
     /// and full-size ones get only what small ones have left.
     pub fn allowance(&self, size: Size, interval: Duration, is_for_test: bool) -> f32 {
-        let spent = self.spent.div_duration_f32(BURST);
+        let spent = self.debt().div_duration_f32(BURST);
         let part = match size {
             Size::Small => 3.0 - 3.0 * spent,
             Size::Full => 1.0 - 8.0 * spent,
@@ -167,7 +201,7 @@ impl Budget {
 
     /// Whether a test may hurry. Each priority leaves half of its part to those above.
     pub fn allows_test(&self, priority: Priority) -> bool {
-        self.spent < BURST / (1 << priority as u32)
+        self.debt() < BURST / (1 << priority as u32)
     }
 
     /// The fewest probes that take as long as `most` would on a fast path, and so are worth a wake-up.
@@ -178,9 +212,13 @@ impl Budget {
 
     /// Pays for `probes`, and returns the time that they take.
     pub fn spend(&mut self, size: Size, probes: usize) -> Duration {
-        let time = self.costs[size as usize] * self.price * probes as u32;
-        self.spent += time;
-        time
+        let cost = self.costs[size as usize] * probes as u32;
+        // Heartbeats and a silence's probes go whatever is left, and must not keep the bucket empty.
+        if self.spent < BURST || !self.is_measured {
+            self.spent += cost;
+        }
+        self.surcharge += cost * (self.price - 1);
+        cost * self.price
     }
 }
 
@@ -204,4 +242,26 @@ fn a_machine_spends_no_more_on_sending_for_eight_links_than_for_two() {
         links as f32 * budget.allowance(Size::Small, BURST, false)
     });
     assert!((eight / two - 1.0).abs() < 0.01, "{two}, {eight}");
+}
+
+#[test]
+fn a_train_at_a_jams_price_is_not_owed_for_once_the_price_has_fallen() {
+    let mut budget = Budget::new(None, 1500, 2);
+    budget.set_price(256);
+    budget.spend(Size::Small, 640);
+    assert!(!budget.allows_test(Priority::High));
+    (1..256).rev().for_each(|price| budget.set_price(price));
+    assert_eq!(budget.debt(), 640 * LEAST_COST);
+}
+
+#[test]
+fn losses_pay_for_a_test_however_much_was_spent_and_give_suspicions_nothing() {
+    let mut budget = Budget::new(None, 1500, 2);
+    (0..1_000_000).for_each(|_| _ = budget.spend(Size::Small, 1));
+    assert!(!budget.allows_test(Priority::High));
+    for _ in 0..100 {
+        budget.note_evidence();
+        assert!(budget.allows_test(Priority::High) && !budget.allows_test(Priority::Usual));
+        budget.spend(Size::Small, 200);
+    }
 }

@@ -171,6 +171,14 @@ impl Judge {
         self.open_tests(size).any(|(_, test, rates)| !rates.expects_loss && test.has_lost())
     }
 
+    /// Whether lost small probes are likelier this link's fault than a loss that is tolerated, which
+    /// would have test after test pass.
+    pub fn is_borne_out(&self, now: Time) -> bool {
+        self.is_in_service()
+            && self.is_surprised(Size::Small)
+            && (now >= self.strict_until[Size::Small as usize] || self.is_promising(Size::Small))
+    }
+
     /// Whether a verdict is likely to hang on the tests of `size`, or the link's return does.
     pub fn is_urgent(&self, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, rates)| match self.is_in_service() {
@@ -272,17 +280,34 @@ impl Judge {
         }
     }
 
+    /// Learns that somebody else has counted a loss which the tests of `size` may find.
+    pub fn mark_warned(&mut self, size: Size, direction: Direction) {
+        for kind in self.kinds(size, direction) {
+            self.tests[kind].iter_mut().for_each(|test| test.is_warned = true);
+        }
+    }
+
+    /// Whether the tests of `size` have no more behind them than losses that a queue may explain.
+    pub fn is_mere_suspicion(&self, size: Size) -> bool {
+        !self.matters(size) && !self.open_tests(size).any(|(_, test, _)| test.is_warned)
+    }
+
     /// Learns that the open tests are only a check after a rest.
     pub fn mark_precautions(&mut self) {
         self.tests.iter_mut().flatten().for_each(|test| test.is_precaution = true);
     }
 
     fn open_kind(&mut self, now: Time, kind: usize) -> bool {
-        let targets = targets::for_a_test(now, &self.sessions, kind, self.is_in_service());
-        let earlier = self.tests[kind].take();
+        let (earlier, rates) = (self.tests[kind].take(), self.hypotheses(kind));
+        // One that has decided needs no more trains, so its word stands though it has fallen silent.
+        let recent = earlier.iter().filter(|it| it.has_lately_lost(now));
+        let decided = Vec::from_iter(recent.flat_map(|it| it.decided(rates)));
+        let is_heard = |it: usize| decided.contains(&it) || !self.sessions[it].is_mute(now);
+        let targets = targets::for_a_test(&is_heard, &self.sessions, kind, self.is_in_service());
         self.tests[kind] = (!targets.is_empty()).then(|| match earlier {
             Some(test) => test.with_targets(&targets),
             None => SequentialTest::new(
+                now,
                 &targets,
                 now >= self.strict_until[kind / 2],
                 now >= self.doubts_until[kind / 2],
@@ -371,15 +396,17 @@ impl Judge {
         let awaits_width = self.awaits_width(kind);
         let Some(test) = &mut self.tests[kind] else { return };
         test.expire(now);
-        if test.asked_at.is_none() && test.is_promising(rates.however_late()) {
-            test.asked_at = Some(now);
+        let Some(test) = &self.tests[kind] else { return };
+        let failure =
+            test.failure(now, rates).or_else(|| self.failure_with_payload(now, kind, test));
+        let is_likely = failure.is_some() || test.is_promising(rates.however_late());
+        if test.asked_at.is_none() && is_likely {
+            self.tests[kind].iter_mut().for_each(|it| it.asked_at = Some(now));
             if self.damping.is_healthy() || awaits_width {
                 self.siblings.ask(kind);
             }
         }
         let Some(test) = &self.tests[kind] else { return };
-        let failure =
-            test.failure(now, rates).or_else(|| self.failure_with_payload(now, kind, test));
         let failure = failure.filter(|&it| self.may_fail(now, kind, test, it));
         if failure.is_some_and(|it| self.is_belied(kind, it)) {
             self.tests[kind].iter_mut().for_each(SequentialTest::forget_all);

@@ -15,7 +15,7 @@ use graywire_wire::Time;
 use crate::session::Counts;
 use crate::siblings::{HEAVY_LOSS, LIGHT_LOSS, Siblings};
 use crate::targets::TARGETS;
-use crate::tolerance::{EXCESS, MANAGED_QUEUE, TO_PASS, TOLERATED};
+use crate::tolerance::{DEADLINE, EXCESS, MANAGED_QUEUE, TO_PASS, TOLERATED};
 
 /// The log-likelihood ratio that the reflectors must reach, in equal parts. With the overshoot, one test in some
 /// 30,000 fails a link that loses exactly the tolerated share. At 0.5% it takes about 2,800 probes.
@@ -110,6 +110,7 @@ pub(crate) struct SequentialTest {
     has_credit: bool,
     /// Whether it has lost more than it was expected to, at any time.
     pub has_stood_out: bool,
+    opened_at: Time,
     lost_at: Time,
     /// When the server's other NICs were asked to measure too.
     pub asked_at: Option<Time>,
@@ -117,12 +118,12 @@ pub(crate) struct SequentialTest {
     pub owed_probes: f32,
     /// Whether no loss has led to it or been found by it, so that its pass is no false alarm.
     pub is_precaution: bool,
+    /// Whether a reflector or a port's counters have reported a loss.
+    pub is_warned: bool,
     /// Whether payload has blamed the link. That outlasts the losses, which smaller frames may end.
     pub is_directed: bool,
-    /// Whether payload has shown enough for a verdict, so that it need only bear that out.
+    /// Whether payload has shown enough for a verdict, so that one loss with each reflector bears it out.
     pub is_backed: bool,
-    /// Whether one loss with each reflector is sure to do that, since no queue's drop can intervene.
-    pub seeks_first_losses: bool,
     /// The delay at which small probes have passed meanwhile. A managed queue would have dropped those too.
     pub cleared_delay: Duration,
     /// Once large probes have failed with a lone reflector, how many small ones in a row that one has not lost.
@@ -130,19 +131,20 @@ pub(crate) struct SequentialTest {
 }
 
 impl SequentialTest {
-    pub fn new(targets: &[usize], is_first: bool, has_credit: bool) -> Self {
+    pub fn new(now: Time, targets: &[usize], is_first: bool, has_credit: bool) -> Self {
         Self {
             has_credit,
             has_stood_out: false,
             to_fail: if is_first && targets.len() > 1 { TO_FAIL_FIRST } else { TO_FAIL },
             targets: targets.iter().map(|&target| (target, Default::default())).collect(),
+            opened_at: now,
             lost_at: Time::ZERO,
             asked_at: None,
             owed_probes: 0.0,
             is_precaution: false,
+            is_warned: false,
             is_directed: false,
             is_backed: false,
-            seeks_first_losses: false,
             cleared_delay: Duration::ZERO,
             clean_small: None,
         }
@@ -171,6 +173,10 @@ impl SequentialTest {
         delay: Duration,
         rates: Hypotheses,
     ) {
+        // A slow test's clean probes may be from before the onset. Had it passed, this loss would open a new one.
+        if counts.lost > 0.0 && !self.has_lost() && now - self.opened_at > DEADLINE {
+            self.targets.iter_mut().for_each(|it| it.1 = Evidence::default());
+        }
         self.owed_probes -= counts.probes;
         self.is_precaution &= counts.lost == 0.0;
         for (_, it) in self.targets.iter_mut().filter(|it| it.0 == target) {
@@ -235,7 +241,7 @@ impl SequentialTest {
         awaited: impl Fn(usize) -> usize,
     ) -> Option<usize> {
         let clean = self.targets.iter().filter(|it| it.1.all.lost == 0.0).map(|it| it.0);
-        let clean = clean.filter(|&it| self.seeks_first_losses && is_ready(it));
+        let clean = clean.filter(|&it| self.is_backed && is_ready(it));
         if let Some(target) = clean.min_by_key(|&it| awaited(it)) {
             return Some(target);
         }
@@ -266,6 +272,11 @@ impl SequentialTest {
     pub fn clean_delay(&self) -> Option<Duration> {
         let seconds: f32 = self.targets.iter().map(|it| it.1.probe_seconds).sum();
         Duration::try_from_secs_f32(seconds / self.probes()).ok().filter(|_| !self.has_lost())
+    }
+
+    /// The reflectors that have said that the link is lossy.
+    pub fn decided(&self, rates: Hypotheses) -> impl Iterator<Item = usize> {
+        self.ratios(rates).filter(move |it| it.1 >= self.part(rates)).map(|it| it.0)
     }
 
     /// How many reflectors have yet to say that the link is lossy.
@@ -367,4 +378,18 @@ impl SequentialTest {
             (target, if lost_promptly(it) || prompt_losers >= 2 { ratio } else { ratio.min(0.0) })
         })
     }
+}
+
+#[test]
+fn a_first_loss_is_weighed_against_clean_probes_only_if_those_are_recent() {
+    let rates = Hypotheses::new(&Siblings::default(), 0, 0.0);
+    let probes = [DEADLINE / 2, 2 * DEADLINE].map(|age| {
+        let mut test = SequentialTest::new(Time::ZERO, &[0, 1, 2], true, false);
+        let clean = Counts { probes: 1000.0, ..Counts::default() };
+        test.add(Time::ZERO, 0, clean, Duration::ZERO, rates);
+        let lossy = Counts { probes: 60.0, lost: 1.0, runs: 1.0 };
+        test.add(Time::ZERO + age, 0, lossy, Duration::ZERO, rates);
+        test.probes()
+    });
+    assert_eq!(probes, [1060.0, 60.0]);
 }

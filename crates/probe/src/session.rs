@@ -94,6 +94,8 @@ pub(crate) struct Session {
     pub cleared_at: Time,
     /// How long the NIC's probes may stand in queues.
     pub queueing: Duration,
+    /// Whether those queues are not the job's, so that trains which stand in them must fill the window.
+    pub are_hosts_behind: bool,
     pub width: PathWidth,
     /// Whether its large probes are cut to what a narrow path carries.
     is_cut: bool,
@@ -135,6 +137,7 @@ impl Session {
             is_bystander: false,
             cleared_at: Time::ZERO,
             queueing: Duration::ZERO,
+            are_hosts_behind: false,
             width: PathWidth::default(),
             is_cut: false,
             queues_mark,
@@ -209,7 +212,8 @@ impl Session {
 
     /// How many trains are on their way. Those that are long overdue are taken to have left the network.
     pub fn in_flight(&self, now: Time) -> usize {
-        let since = now - (20 * MS + 2 * self.base_round_trip());
+        let queueing = if self.are_hosts_behind { self.queueing } else { Duration::ZERO };
+        let since = now - (20 * MS + 2 * self.base_round_trip() + queueing);
         let unanswered = |it: &&Train| it.overtaken_at.is_none() && it.sent_at >= since;
         self.trains.iter().rev().take_while(unanswered).count()
     }

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use graywire_topology::{EndpointId, Layout, NicId, NicMap};
-use graywire_wire::{Direction, Rank, Time};
+use graywire_wire::{Direction, Rank};
 
 use crate::session::{Location, Session};
 use crate::signal::{SMALL_DOWN, Size, WAYS};
@@ -150,13 +150,18 @@ pub(crate) fn replacement(
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
 /// out of service, or beside the last that is fit, whose own fault it can expose. A last resort may answer by another NIC,
 /// so it can stand in only on the way up. On the way down, a [lone one](lone_one) must then clear itself.
-fn witnesses(now: Time, all: &[Session], kind: usize, is_in_service: bool) -> Vec<usize> {
+fn witnesses(
+    is_heard: &dyn Fn(usize) -> bool,
+    all: &[Session],
+    kind: usize,
+    is_in_service: bool,
+) -> Vec<usize> {
     let answering = |excluded: bool, last_resort: bool| {
         (0..all.len()).filter(move |&index| {
             let it = &all[index];
             (it.is_excluded, it.is_last_resort) == (excluded, last_resort)
                 && !it.is_bystander
-                && !it.is_mute(now)
+                && is_heard(index)
         })
     };
     if all.first().is_some_and(|it| it.location == Location::Loopback) {
@@ -187,12 +192,12 @@ fn witnesses(now: Time, all: &[Session], kind: usize, is_in_service: bool) -> Ve
 
 /// The [`witnesses`] for a test of this `kind`, but for those that are too narrow for it.
 pub(crate) fn for_a_test(
-    now: Time,
+    is_heard: &dyn Fn(usize) -> bool,
     all: &[Session],
     kind: usize,
     is_in_service: bool,
 ) -> Vec<usize> {
-    let targets = witnesses(now, all, kind, is_in_service);
+    let targets = witnesses(is_heard, all, kind, is_in_service);
     let narrow = too_narrow(all, kind, targets.iter().copied());
     targets.into_iter().filter(|it| !narrow.contains(it)).collect()
 }

@@ -24,7 +24,7 @@ const TO_DOUBT: u32 = 2;
 pub(crate) const PATIENCE: Duration = ROUND.saturating_mul(2);
 
 /// What has lately become of a link's payload.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Record {
     Clean,
     #[default]

@@ -56,7 +56,7 @@ impl Judge {
             let Some(loss_ppm) = loss_ppm else { continue };
             if let Some(test) = &mut self.tests[2 + small] {
                 self.allowance.note_evidence(now, Size::Full);
-                (test.is_backed, test.seeks_first_losses) = (true, queues_mark);
+                test.is_backed = true;
             }
             if let Some(kind) = self.borne_out([way, small], loss_ppm, are_dear) {
                 let direction = self.direction_of(kind);
@@ -76,14 +76,12 @@ impl Judge {
     ) -> Option<u32> {
         let (payload, rates) = (&self.traffic.ways[kind % 2], self.hypotheses(kind));
         let mut servers = BTreeMap::from_iter(payload.ledger.evidence());
-        // The other links send too few large probes to be a control, so their payload must be one.
-        let control = [Record::Unknown, Record::Clean][kind / 2];
         let is_clear = self.is_in_service()
             && !self.has_loopback()
             && !rates.expects_loss
             && !payload.has_overflowed
             && !self.sessions.iter().any(|it| it.has_overflowed(now))
-            && self.siblings.usual_payload() <= control
+            && self.siblings.usual_payload() != Record::Losing
             && servers.values().any(|it| it.runs > 0.0)
             && test.prompt_losers(rates) >= 2;
         let (mut all, mut reflectors) = (Counts::default(), BTreeSet::new());

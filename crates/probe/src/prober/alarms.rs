@@ -53,7 +53,7 @@ impl Prober {
     pub(super) fn run_alarms(&mut self, now: Time, lateness: Duration) {
         let (asker, incarnation) = (self.config.rank, self.config.incarnation);
         for index in 0..self.silences.len() {
-            let Some((round, only)) = self.silences[index].poll(now, lateness, self.budget.price)
+            let Some((round, only)) = self.silences[index].poll(now, lateness, self.budget.price())
             else {
                 continue;
             };

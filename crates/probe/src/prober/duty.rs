@@ -176,7 +176,10 @@ impl Prober {
         }
         match clue {
             _ if !self.is_on_duty() => self.clues.add(clue),
-            Clue::Hint { direction, size } => self.suspect(now, size, direction),
+            Clue::Hint { direction, size } => {
+                self.suspect(now, size, direction);
+                self.judge.mark_warned(size, direction);
+            }
             Clue::Payload { server, direction, counts } => {
                 let counts = self.disorders[way_of(direction)].settle(now, server.into(), counts);
                 self.weigh_payload(now, server, direction, counts);
