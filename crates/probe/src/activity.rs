@@ -32,6 +32,8 @@ const CROWDED: Duration = Duration::from_micros(500);
 /// With fewer spare cores than the first, probes yield, until there are as many as the second.
 /// Their own cost is not spare, and a core that is idle but for the kernel's chores is a whole one.
 const SPARE_CORES: [f32; 2] = [0.65, 0.9];
+/// A link then rests once it has carried no payload for so long.
+const TO_REST: Duration = ROUND.saturating_mul(2);
 /// With so much of a core spare, thin payload may have all the probes that its link is owed.
 const AMPLE_CORES: f32 = 0.4;
 
@@ -88,7 +90,7 @@ impl Activity {
     }
 
     pub fn is_resting(&self, now: Time) -> bool {
-        !self.is_at_work(now) || self.is_yielding && now - self.carried_at > 2 * ROUND
+        !self.is_at_work(now) || self.is_yielding && now - self.carried_at > TO_REST
     }
 
     pub fn is_yielding(&self) -> bool {
@@ -231,7 +233,9 @@ impl Activity {
         } else {
             0
         });
-        self.covered_until = self.covered_until.clamp(now - MOST_OWED * FRAME_INTERVAL, now);
+        // With no spare core, ample payload also covers the rounds until the link rests.
+        let ahead = if self.is_yielding { now + TO_REST } else { now };
+        self.covered_until = self.covered_until.clamp(now - MOST_OWED * FRAME_INTERVAL, ahead);
         (now - self.covered_until).div_duration_f32(FRAME_INTERVAL) as usize
     }
 

@@ -300,6 +300,18 @@ fn with_no_spare_core_a_link_is_left_in_time_from_its_first_payload() {
 }
 
 #[test]
+fn with_no_spare_core_no_probes_follow_a_burst_of_payload_that_was_ample() {
+    let mut job = without_a_spare_core(1, 0.4);
+    for _ in 0..20 {
+        send_round_the_ring(&mut job, 600);
+        job.run(50 * MS);
+    }
+    // With their echoes, those for the two rounds after each burst would be 2,800.
+    let frames = job.star.hosts[0].probed_at.len();
+    assert!(frames < 1000, "{frames} frames in a second");
+}
+
+#[test]
 fn a_rare_loss_among_many_frames_draws_no_probes() {
     let mut job = without_a_spare_core(1, 0.0);
     job.star.faults.fill(Fault { loss_up: 5e-5, ..down(5e-5) });
