@@ -141,8 +141,8 @@ fn queues_of_under_three_packets_seldom_take_a_link_out() {
 #[test]
 #[should_panic(expected = "a healthy link was left")]
 fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
-    for seed in 5..105 {
-        let verdicts = verdicts_beside_shallow_queues(seed, 3000, 2);
+    for seed in 115..715 {
+        let verdicts = verdicts_beside_shallow_queues(seed, 4000, 2);
         assert_eq!(verdicts, [], "a healthy link was left on seed {seed}");
     }
 }
@@ -230,11 +230,10 @@ fn a_datagram_that_is_lost_on_the_way_that_is_not_tried_is_no_sign_of_a_queue() 
     }
 }
 
-/// It stops at the first seed that shows it.
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late() {
-    for seed in 0..200 {
+    for seed in 0..8 {
         let took = on_busy_cores(seed).detect(Fault { loss_up: 0.2, ..down(0.2) });
         assert!(took < 200, "late on seed {seed}: {took} ms");
     }
