@@ -4,3 +4,5 @@
 One machine does not show it: 16 servers on 16 cores left 18 of 18 within 313 ms. Its links add no delay, and a probe costs a tenth of what it does through a tunnel. So the run is 31 and 61 servers on 16 machines of 4 cores, with every prober traced.
 
 **The second question.** The trace showed five causes. Does mending them leave the links on the same machines, and what does each gain?
+
+**The third question.** Does the final code hold among 1,032 ranks on machines of the large run's shape, with a sick switch too, and how many cores does a server need for the 200 ms? Seventeen machines of 8 cores give 129 servers one core each.
