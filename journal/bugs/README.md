@@ -302,6 +302,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [H14 (threads): A rank that cannot start a thread never reads the log again](H14-a-shortage-of-threads-is-for-good.md).
 - [H15: A dead neighbour's heap is freed inside a turn](H15-a-dead-neighbours-heap-is-freed-in-a-turn.md).
 - [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
+- [HD1: Two ranks whose probers stalled handed their duties back and forth without end](HD1-two-stalled-ranks-trade-duties-without-end.md).
+- [HD2: In a large job, false alarms and stalls blinded the hosts for seconds](HD2-false-alarms-and-stalls-blind-hosts.md). Mended. Such hosts still take over 200 ms ([A9](A9-hosts-alone-are-late.md)).
 - [I2: When the first server stops receiving, the healthy ranks are told that a healthy server failed](I2-deaf-first-server-has-a-healthy-one-blamed.md). Mended. The deaf server's own ranks may still be given another cause, as in [X1405](X1405-two-causes-for-one-failure.md).
 - [I3, BU15, VB5: Survivors that wait in a subgroup keep a replacement out](I3-subgroup-loop-stands-for-a-join-timeout.md).
 - [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
