@@ -89,6 +89,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [payload-as-evidence.md](payload-as-evidence.md): why a busy job's own frames say too little on a small machine, how they direct the probes, and how probes yield to delay.
 - [frames-as-evidence.md](frames-as-evidence.md): how payload clears and blames a link, how probes yield to work that wants the core, and who is told first.
 - [payload-pays-for-probes.md](payload-pays-for-probes.md): why probes took half of a slow path, and why hosts alone were late on the rig.
+- [gray-links-at-size.md](gray-links-at-size.md): why hosts were late in large jobs: false alarms and stalls spent their budget. It was no regression.
 - [agent-counting.md](agent-counting.md): colours, counters or probes on a real Linux link, and why none decides alone.
 - [leaves-and-spines.md](leaves-and-spines.md): the rig of Linux leaves and spines, and what it has measured.
 - [uplinks.md](uplinks.md): how a switch takes a gray uplink out of ECMP, and why it cannot edit the next-hop groups itself.

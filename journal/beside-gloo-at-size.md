@@ -95,7 +95,7 @@ The machines were 61% busy at the median. Their own echoes took 24 ms at the med
 The job outlasted all of them. A server that lost power then failed one step on all 4,088 other ranks, which named it, and a good step came 8.8 s after its restart. None of 102,392 results was wrong, and no outcome was split. The job took 8.6 s to start.
 
 A gray link carried 26 to 73 frames of payload in its 2 s, at the median, so payload met almost no loss and only probes could convict it. We infer that [they were held back](payload-pays-for-probes.md), for want of a core or by the tunnels' queues. The run recorded nothing that would show which.
-**This may be a regression:** 4,000 ranks of an earlier build, with two NICs and steps of 64 KiB, [left each of ten gray links within 737 ms](real-ranks-at-size.md). No older build ran on this shape.
+[A later trace](gray-links-at-size.md) showed that both guesses here were wrong. **This may be a regression:** 4,000 ranks of an earlier build, with two NICs and steps of 64 KiB, [left each of ten gray links within 737 ms](real-ranks-at-size.md). No older build ran on this shape.
 
 Smaller jobs of `c112b43b` show the same for a few core-minutes, so trace it there:
 

@@ -25,7 +25,7 @@ Payload pays it off, at 2% in large probes and 4% in small ones. A counted loss 
 
 Small probes are held to that only on evidence that they take from the job: a backlog or a standing queue that has lasted 100 ms while a call waits, losses of payload on all of a server's links, or no spare core.
 Background probes are held to it only if, besides that backlog, payload has under 1,600 frames a second. At 700 the first loss of 0.5% takes 290 ms on average, so such a link is late.
-To be in time there would take nine probes and nine echoes for each frame of payload.
+To be in time there would take nine probes and nine echoes for each frame of payload. That exception [has since been removed](gray-links-at-size.md#the-promise-for-thin-paths).
 
 | One run each | All bytes, over payload | Packets, over those with detection off | The step, likewise |
 |---|--:|--:|--:|
