@@ -96,6 +96,14 @@ Background probes are no longer held to 4% of the frames on a full path of under
 
 The last two rows are still late at times, by up to 215 ms. `7b8df9d9` was not run on them.
 
+**The price** in the model is 2.6% of payload's frames at 100 Mbit/s, and 4.8% at 50 and at 20. A path that pays by the packet pays more: an earlier build that did not hold these probes sent [11.9 times the packets](payload-pays-for-probes.md) of detection off, where `3da5b65a` sent 3.15.
+That rig was not run again.
+
+## After a burst
+
+With no spare core, a link was owed its 6,400 frames a second for two rounds after each burst of payload, however ample. The burst now covers those.
+In the model, between bursts of 600 frames, probes and echoes fell from 2,800 a second to 400. No real step was timed.
+
 ## Large frames
 
 Payload and large probes counted together only if the server's other links were known to carry payload cleanly, and their joint case could not ask for controls, without which no verdict is given.
@@ -103,13 +111,14 @@ Now it is enough that those links are not known to lose, as it was already for a
 
 | The model: 0.5% of large frames, in a busy job | Before | Now |
 |---|--:|--:|
-| Where queues mark: late, of 60 fresh seeds | 12 | 1 |
+| Where queues mark: late | 13 of seeds 0 to 79 | 1 of seeds 100 to 159 |
 | The same: the worst of the table's 7 seeds | 194 ms | 171 ms |
-| Direct mode: the mean of 80 seeds; of the first 20 | 57 ms | 45 ms |
+| Direct mode: the median; late | 51 ms; none of seeds 0 to 79 | 49 ms; 1 of seeds 100 to 139 |
 | The same: the worst of the 7 | 112 ms | 85 ms |
 
-The changes were chosen on the table's seeds. To aim the probes so from a case's second loss on made 3 of 40 late, against 1. One fresh seed of 80 took 1.8 s in direct mode: a train lost three of its eleven by chance, which [passes for a full queue](bugs/X6703-a-loss-both-ways-passes-for-a-full-queue.md).
+The changes were chosen on the table's seeds. To aim the probes so from a case's second loss on made 3 of 40 late, against 1. So direct mode's gain on those did not show on fresh ones, and [the rig's 61 of 96](payload-pays-for-probes.md#figures) was not measured again. The late seed there took 1.8 s, and was not run on the old code: a train lost three of its eleven by chance, which [passes for a full queue](bugs/X6703-a-loss-both-ways-passes-for-a-full-queue.md).
 
 ## What is left
 
 - **Loss in runs of 8** was not attempted. It still passes for an overflow.
+- **The plugin's two flaws are not the hosts'.** Both share the ledger, which has [NC14](bugs/NC14-a-busy-machine-names-a-gray-link-late.md)'s fix. As for NC12, none of four modelled links that went on losing 0.5% returned in 120 s: one for each way, of all frames or of large ones.
