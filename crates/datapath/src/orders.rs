@@ -1,6 +1,7 @@
 //! All that passes between the engine and its workers. Neither ever waits for the other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_multipath::Health;
 use graywire_plan::{Member, Task};
@@ -40,6 +41,13 @@ pub enum News {
     },
     /// Long messages have got further.
     Fragments(Fragments),
+    /// The answer to a [ping](Command::Ping).
+    Pong {
+        /// Which worker runs.
+        worker: usize,
+        /// How long it has worked so far.
+        work_time: Duration,
+    },
 }
 
 /// What a worker has done for long messages.
@@ -71,6 +79,8 @@ pub enum Command {
     Exit(Rank, Option<u32>),
     /// The process that has these endpoints started then.
     Start(Vec<EndpointId>, Time),
+    /// A call is overdue, so show that this worker runs.
+    Ping,
     /// Another process holds this rank, so this one must send nothing more.
     Silence,
 }

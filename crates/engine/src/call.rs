@@ -408,6 +408,12 @@ pub enum Cause {
     /// Every rank answered, but several servers' data was long on its way to this one alone.
     #[error("{0} took in its data too slowly; check its links")]
     Slow(FailedRank),
+    /// One of a rank's threads had work for nearly all of the call, and no rank had stalled.
+    #[error(
+        "{0} was busy summing, copying and sending for {1:.0?} of the step, and every rank is running; give the \
+         job more cores or a longer deadline"
+    )]
+    Busy(FailedRank, Duration),
 }
 
 impl Cause {
@@ -432,6 +438,7 @@ impl Cause {
             | Self::Waiting
             | Self::Shortened(..)
             | Self::Crowded(..)
+            | Self::Busy(..)
             | Self::Withdrew(_)
             | Self::Adrift => None,
         }

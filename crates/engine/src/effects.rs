@@ -68,6 +68,8 @@ pub(crate) struct Effects {
     pub sole_debtor: Option<(Rank, Time)>,
     /// How long the driver has waited for a core with requests open, in all.
     pub core_waits: Duration,
+    /// How long its turns have taken that had input or work.
+    pub work_time: Duration,
 }
 
 impl Effects {

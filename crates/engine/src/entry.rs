@@ -142,12 +142,14 @@ pub(crate) enum StallKind {
     Crowded,
     /// It answered, but was the only one whose data from the reporter had not arrived.
     Slow,
+    /// One of its threads had work nearly all the time.
+    Busy,
 }
 
 impl StallKind {
     /// Whether it matters only if no other stall explains the failure.
     pub fn is_hint(self) -> bool {
-        matches!(self, Self::Shortened | Self::Crowded | Self::Slow)
+        matches!(self, Self::Shortened | Self::Crowded | Self::Slow | Self::Busy)
     }
 
     /// Whether it is seen from within the rank's own server.
@@ -232,6 +234,11 @@ impl LogRecord {
                 if it.kind == StallKind::Shortened =>
             {
                 format!("shortened/{round}")
+            }
+            LogRecord::Report(Report { round, local: Some(it), peer: None, .. })
+                if it.kind == StallKind::Busy =>
+            {
+                format!("busy/{round}")
             }
             LogRecord::Report(it) => {
                 format!("report/{incarnation}/{}/{}/{by}", it.round, it.is_reply)

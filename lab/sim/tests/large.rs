@@ -29,7 +29,6 @@ fn servers_of_eight_deal_their_calls_and_tell_the_same_story_every_time() {
 
 /// SM1. One of rank 0's workers is paused for longer than the deadline.
 #[test]
-#[should_panic = "the network is too slow"]
-fn known_issue_a_stuck_worker_is_put_down_to_the_network() {
+fn a_stuck_worker_is_not_put_down_to_the_network() {
     assert_eq!(campaign::run_seed(Family::Large, 798).misjudged, []);
 }

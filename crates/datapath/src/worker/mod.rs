@@ -50,6 +50,7 @@ pub struct Worker {
     /// The latest time that the driver gave.
     now: Time,
     reports: VecDeque<Report>,
+    work_time: Duration,
     has_work: bool,
     is_silenced: bool,
 }
@@ -75,6 +76,7 @@ impl Worker {
             output,
             now,
             reports: VecDeque::new(),
+            work_time: Duration::ZERO,
             has_work: false,
             is_silenced: false,
         }
@@ -116,6 +118,9 @@ impl Worker {
                 self.links.handle_exit(now, rank, successor)
             }
             Command::Start(endpoints, at) => self.links.handle_start(&endpoints, at),
+            Command::Ping => {
+                self.report(News::Pong { worker: self.index, work_time: self.work_time })
+            }
             Command::Silence => self.is_silenced = true,
         }
     }
@@ -157,15 +162,17 @@ impl Worker {
                 news.push(News::Share { group, epoch: epoch.number, number, outcome });
             }
         }
-        for news in news {
-            let (worker, totals) = (self.index, self.totals());
-            self.reports.push_back(Report { worker, news, totals });
-        }
+        news.into_iter().for_each(|it| self.report(it));
         self.has_work = has_work | self.copy_out() | self.output.garbage.collect();
         self.links.send(now, &mut self.output);
         // The engine tells observers of the links.
         self.links.multipath.take_change();
         while self.links.multipath.poll_event().is_some() {}
+    }
+
+    /// Learns how long a turn `took` that had input or work, so that an error can say if this thread was the limit.
+    pub fn handle_work(&mut self, took: Duration) {
+        self.work_time += took;
     }
 
     /// The next thing to tell the engine.
@@ -267,6 +274,10 @@ impl Worker {
             }
         }
         false
+    }
+
+    fn report(&mut self, news: News) {
+        self.reports.push_back(Report { worker: self.index, news, totals: self.totals() });
     }
 
     fn totals(&self) -> Totals {

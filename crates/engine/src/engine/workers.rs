@@ -1,6 +1,7 @@
 //! The engine's side of what works for it: its own [`Compute`], and the [`Worker`]s of other threads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_datapath::{Command, Demand, Fragments, News, Order, Report, Worker};
 use graywire_transport::Heap;
@@ -55,6 +56,11 @@ impl Engine {
         self.effects.orders.pop()
     }
 
+    /// As [`Worker::handle_work`], for the engine's own turns.
+    pub fn handle_work(&mut self, took: Duration) {
+        self.effects.work_time += took;
+    }
+
     /// Takes a worker's report.
     pub fn handle_report(&mut self, now: Time, report: Report) {
         (self.effects.now, self.has_work) = (now, true);
@@ -67,6 +73,9 @@ impl Engine {
             News::Fragments(Fragments { copied, arrived }) => {
                 copied.into_iter().for_each(|it| self.handle_finished(it));
                 self.effects.handed_in.extend(arrived);
+            }
+            News::Pong { worker, work_time } => {
+                self.self_test.handle_workers_pong(now, worker, work_time)
             }
         }
     }

@@ -213,6 +213,49 @@ fn a_worker_that_is_stuck_at_any_moment_keeps_no_call_past_its_deadline() {
     assert!(outcomes.iter().all(|&it| it > 0), "{outcomes:?}");
 }
 
+fn causes(job: &mut Job, tickets: Vec<(Rank, Ticket)>) -> Vec<Cause> {
+    let cause = |ended: Ended| match ended.result {
+        Err(Error::Failed { cause, .. }) => cause,
+        other => panic!("{other:?}"),
+    };
+    wait(job, tickets).into_iter().map(cause).collect()
+}
+
+#[test]
+fn the_rank_whose_worker_is_stuck_is_named() {
+    for (servers, ranks, stuck) in [(3, 1, (0, 0)), (3, 1, (2, 1)), (2, 2, (3, 0)), (1, 3, (1, 1))]
+    {
+        let mut job = crewed(servers, ranks);
+        job.stuck.insert(stuck);
+        let tickets = all_reduce(&mut job);
+        for cause in causes(&mut job, tickets) {
+            assert!(matches!(cause, Cause::Silent(who) if who.rank == stuck.0), "{cause}");
+        }
+    }
+}
+
+/// One rank's sums never end, and one of its threads works for so many tenths of the time.
+#[test]
+fn a_thread_that_never_waits_is_blamed_before_the_network() {
+    for (rank, worker, tenths) in [(0, None, 10), (2, None, 8), (1, Some(1), 9), (1, Some(0), 5)] {
+        let mut job = crewed(3, 1);
+        delay(&mut job, rank, 1000 * DEADLINE);
+        let tickets = all_reduce(&mut job);
+        while !job.has_ended(tickets[0]) {
+            job.run_for(10 * MS);
+            match worker {
+                Some(index) => job.worker(rank, index).handle_work(tenths * MS),
+                None => job.engine(rank).handle_work(tenths * MS),
+            }
+        }
+        for cause in causes(&mut job, tickets) {
+            let is_named =
+                matches!(cause, Cause::Busy(who, time) if who.rank == rank && time > DEADLINE / 2);
+            assert!(if tenths > 5 { is_named } else { cause == Cause::Deadline }, "{cause}");
+        }
+    }
+}
+
 /// Three calls are open, so the later ones begin to overwrite their inputs in mid-run.
 #[test]
 fn a_call_in_place_that_fails_at_any_moment_gives_its_input_back() {

@@ -200,6 +200,7 @@ impl Driven for Hand {
 
     fn turn(&mut self, is_polling: bool) -> ControlFlow<(), Turn> {
         let Some(had_mail) = self.read_mail() else { return ControlFlow::Break(()) };
+        let began = now();
         let Self { worker, io, .. } = self;
         if self.seats.sit(self.number) && worker.is_busy() {
             // A worker that cannot move is only slower.
@@ -221,6 +222,7 @@ impl Driven for Hand {
             self.inbox.post(DriverInput::Report(Box::new(report)));
         }
         let has_work = io.sockets.transmit(worker, at, Time::NEVER) | io.tidy(at);
+        worker.handle_work(now() - began);
         let wake = io.next_wake(at, has_work, || worker.next_wake());
         let turn = Turn::ended(at, had_input, wake, worker.coalesce_interval());
         self.wake = turn.wake;

@@ -163,6 +163,7 @@ impl SeedRun {
             }
             Cause::Unacknowledged(_)
             | Cause::Crowded(..)
+            | Cause::Busy(..)
             | Cause::Invalid(..)
             | Cause::Resync(_)
             | Cause::Withdrew(_) => false,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use graywire_plan::Collective;
 use graywire_wire::{Rank, Time};
 
+use super::SelfTest;
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
@@ -48,6 +49,13 @@ impl Hints {
         causes.max_by_key(|it| it.0)
     }
 
+    /// The rank whose threads have worked for longest, if any had no time to spare.
+    pub fn overload(&self, membership: &Membership) -> Option<Cause> {
+        let busy = self.0.iter().filter(|it| it.1.kind == StallKind::Busy);
+        let &(by, Stall { lasted, .. }) = busy.max_by_key(|it| it.1.lasted)?;
+        Some(Cause::Busy(membership.culprit(by), lasted))
+    }
+
     /// The server for which two others have data waiting, if it is at one end of all that waits.
     pub fn bottleneck(&self, membership: &Membership) -> Option<Cause> {
         let server = |rank| membership.culprit(rank).server;
@@ -73,6 +81,12 @@ pub(super) fn shortage(me: Rank, calls: &Executor, opens: bool, effects: &Effect
         Some(lasted) => Stall { rank: me, kind: StallKind::Crowded, lasted },
         None => Stall { rank: me, kind: StallKind::Shortened, lasted: early },
     }
+}
+
+/// How long rank `me` has worked during its oldest call, if it has hardly waited.
+pub(super) fn overload(me: Rank, calls: &Executor, own: &SelfTest, now: Time) -> Option<Stall> {
+    let lasted = own.busy_time(calls.pending().next()?.1.called_at, now)?;
+    Some(Stall { rank: me, kind: StallKind::Busy, lasted })
 }
 
 /// The one server that has long had data of this member's on its way, when all others have theirs.

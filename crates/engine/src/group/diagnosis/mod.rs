@@ -19,6 +19,7 @@ mod progress_probe;
 mod quota;
 mod reports;
 mod self_test;
+mod threads;
 mod warnings;
 mod watch;
 
@@ -310,7 +311,9 @@ impl Diagnosis {
             let wants_hint = opens || !self.reports.hints.is_full();
             let local = match wants_hint && shortage.lasted > least && local.is_none_or(is_own) {
                 true => Some(shortage),
-                false => local,
+                false => {
+                    local.or_else(|| hints::overload(me, calls, own, now).filter(|_| wants_hint))
+                }
             };
             let peer = peer.or(self.backlog.hint(now, deadline).filter(|_| wants_hint));
             if opens || local.or(peer).is_some() {

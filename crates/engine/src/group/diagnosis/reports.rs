@@ -51,7 +51,9 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
         StallKind::Behind => lasted / 4,
         // Most such links do little harm, and a verdict outlasts its fault.
         StallKind::Lossy => lasted / 16,
-        StallKind::Shortened | StallKind::Crowded | StallKind::Slow => Duration::ZERO,
+        StallKind::Shortened | StallKind::Crowded | StallKind::Slow | StallKind::Busy => {
+            Duration::ZERO
+        }
     };
     // A rank outside the communicator is at most a relay.
     if membership.member_of(rank).is_some() { weight } else { weight / 2 }
@@ -135,6 +137,7 @@ impl Reports {
                 Some(cause)
             }
             _ => (heaviest.map(|(_, cause)| cause).filter(|it| *it != Cause::Deadline))
+                .or_else(|| self.hints.overload(membership))
                 .or_else(|| self.hints.bottleneck(membership)),
         }
     }

@@ -1,7 +1,7 @@
 //! Finds out what is wrong with this rank's own server, by pings that cross no relay.
 //!
 //! - A rank that wakes long after its timer was *stopped*. So was a local peer that does not answer, since
-//!   no network lies between the two.
+//!   no network lies between the two, and a rank whose own worker does not.
 //! - A NIC is *unreachable* while it waits for nearly all of a few targets in other servers, as a dead, slow
 //!   or lossy one does. Each rank tests its own, and tells the local peers that ping it.
 //!
@@ -18,6 +18,7 @@ use bytes::Bytes;
 use graywire_plan::Layout;
 use graywire_wire::{Rank, Time};
 
+use super::threads::Threads;
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
 use crate::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
@@ -37,6 +38,7 @@ pub(crate) struct SelfTest {
     /// The timer by which it notices its own pauses.
     next_tick: Time,
     stopped: Intervals,
+    threads: Threads,
     /// Until when it pings the targets at every tick.
     pings_until: Time,
     /// By server.
@@ -69,6 +71,7 @@ impl SelfTest {
             called_at,
             next_tick,
             stopped,
+            threads: Threads::default(),
             pings_until,
             targets,
             local_peers,
@@ -142,7 +145,7 @@ impl SelfTest {
         servers
     }
 
-    /// Tests this rank's NIC and its local peers that are `running`, which then test theirs.
+    /// Tests this rank's NIC, its workers, and its local peers that are `running`, which then test theirs.
     pub fn start(
         &mut self,
         deadline: Duration,
@@ -150,6 +153,7 @@ impl SelfTest {
         effects: &mut Effects,
     ) {
         self.keep_pinging(effects.now, deadline);
+        self.threads.ping(deadline, effects);
         let ranks = self.layout.members_of(self.layout.server_of(self.rank));
         for &rank in ranks.iter().filter(|&&it| it != self.rank && running(it)) {
             self.local_peers.entry(rank).or_default().ping(rank, deadline, effects);
@@ -179,6 +183,16 @@ impl SelfTest {
         }
     }
 
+    /// Takes the answer of one of this rank's workers, which has worked for so long.
+    pub fn handle_workers_pong(&mut self, now: Time, worker: usize, work_time: Duration) {
+        self.threads.handle_pong(now, worker, work_time);
+    }
+
+    /// See [`Threads::busy_time`].
+    pub(super) fn busy_time(&self, called_at: Time, now: Time) -> Option<Duration> {
+        self.threads.busy_time(called_at, now)
+    }
+
     /// All that was wrong with this server's ranks during `window`, however briefly.
     pub(super) fn stalls(
         &self,
@@ -192,7 +206,9 @@ impl SelfTest {
                 length(&overlap(&peer.unreachable, window)),
             )
         });
-        let own = (self.rank, self.stopped.within(window), self.unreachable(window));
+        let stuck = self.threads.silences().map(|it| self.while_running(it, window)).max();
+        let stopped = self.stopped.within(window) + stuck.unwrap_or_default();
+        let own = (self.rank, stopped, self.unreachable(window));
         let measured = peers.chain([own]).flat_map(|(rank, stopped, unreachable)| {
             [(StallKind::Stopped, stopped), (StallKind::Unreachable, unreachable)]
                 .map(|(kind, lasted)| Stall { rank, kind, lasted })
