@@ -32,8 +32,7 @@ pub const PERIOD: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Terms<'a> {
     isa: Isa,
-    plain: &'a [&'a [u8]],
-    layers: &'a [&'a Floats],
+    operands: kernel::Operands<'a>,
 }
 
 impl Terms<'_> {
@@ -46,7 +45,7 @@ impl Terms<'_> {
         long: &'a mut [Entry; doubts::MOST],
     ) -> Option<&'a [Entry]> {
         let (mut doubts, mut count) = (Doubts::default(), 0);
-        kernel::sum_short::<T>(self.isa, self.plain, self.layers, sums, &mut doubts);
+        kernel::sum_short::<T>(self.isa, self.operands, sums, &mut doubts);
         for &at in doubts.places(&mut [0; _])? {
             let word = add_exactly(self.of::<T>(at))?;
             sums.0[usize::from(at)] = word as f32;
@@ -60,7 +59,7 @@ impl Terms<'_> {
     #[inline(always)]
     pub fn round<T: Float>(self, divisor: u32, out: &mut [u8]) -> Option<()> {
         let mut doubts = Doubts::default();
-        kernel::round_short::<T>(self.isa, self.plain, self.layers, divisor, out, &mut doubts);
+        kernel::round_short::<T>(self.isa, self.operands, divisor, out, &mut doubts);
         for &at in doubts.places(&mut [0; _])? {
             let out = &mut out[usize::from(at) * T::BYTES..][..T::BYTES];
             round_one::<T>(self.of::<T>(at), divisor, out);
@@ -72,8 +71,9 @@ impl Terms<'_> {
     #[inline(always)]
     fn of<T: Float>(self, at: u8) -> impl Iterator<Item = f64> + Clone {
         let at = usize::from(at);
-        let plain = self.plain.iter().map(move |it| T::load_short(&it[at * T::BYTES..]));
-        let words = self.layers.iter().map(move |it| f32::from_le_bytes(it.as_chunks().0[at]));
+        let plain = self.operands.inputs.iter().map(move |it| T::load_short(&it[at * T::BYTES..]));
+        let words =
+            self.operands.layers.iter().map(move |it| f32::from_le_bytes(it.as_chunks().0[at]));
         plain.chain(words).map(f64::from)
     }
 }
@@ -142,7 +142,12 @@ impl<'a> ShortSums<'a> {
         if self.has_remainders {
             layers.push(bytemuck::cast_ref(&self.remainders.0));
         }
-        if sum(Terms { isa: self.isa, plain, layers: &layers }).is_none() {
+        if sum(Terms {
+            isa: self.isa,
+            operands: kernel::Operands { inputs: plain, layers: &layers },
+        })
+        .is_none()
+        {
             return false;
         }
         // Splitting most of the operands costs more than the rest saves.

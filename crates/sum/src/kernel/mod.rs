@@ -43,6 +43,39 @@ pub type Bytes = [u8; BLOCK];
 /// Two bits for each word of a block.
 pub type Codes = [u8; BLOCK / 4];
 
+/// The terms of a block's sums in `f32`: at least one in all.
+#[derive(Clone, Copy)]
+pub struct Operands<'a> {
+    /// Plain elements of 16 bits, of which the first block counts.
+    pub inputs: &'a [&'a [u8]],
+    pub layers: &'a [&'a Floats],
+}
+
+#[cfg(target_arch = "x86_64")]
+impl Operands<'_> {
+    /// Reads a tile of each in order. The first `start`s the sums, and the others are added.
+    #[inline(always)]
+    fn fold<Tile, Sums>(
+        self,
+        (of_input, of_layer): (impl Fn(&[u8]) -> Tile, impl Fn(&Floats) -> Tile),
+        start: impl FnOnce(Tile) -> Sums,
+        mut add: impl FnMut(&mut Sums, Tile),
+    ) -> Sums {
+        let (first, inputs, layers) = match self.inputs {
+            [input, rest @ ..] => (of_input(input), rest, self.layers),
+            [] => (of_layer(self.layers[0]), self.inputs, &self.layers[1..]),
+        };
+        let mut sums = start(first);
+        for input in inputs {
+            add(&mut sums, of_input(input));
+        }
+        for layer in layers {
+            add(&mut sums, of_layer(layer));
+        }
+        sums
+    }
+}
+
 /// Asks for part of a later block, so that it comes from memory while this one is being summed.
 #[cfg(target_arch = "x86_64")]
 #[inline]
@@ -75,12 +108,11 @@ kernels! {
     /// Adds the first blocks of plain `inputs`, of 32 bits or fewer, with no layer for errors.
     /// Returns true only if every addition, in order, is exact.
     fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
-    /// Adds the first blocks of plain `inputs`, of 16 bits, and then `layers`: at least one operand
-    /// in all. Each sum that it does not add to `doubts` is infinite or was never rounded.
-    fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[&Floats], sums: &mut Short, doubts: &mut Doubts) -> ();
+    /// Adds the inputs and then the layers. Each sum that it does not add to `doubts` is infinite or was never rounded.
+    fn sum_short<T: Float>(operands: Operands<'_>, sums: &mut Short, doubts: &mut Doubts) -> ();
     /// Adds the same, and writes the sums over `divisor` as elements. Each that it does not add to
     /// `doubts` is the true quotient rounded once. `divisor` is at most [`crate::short::MAX_DIVISOR`].
-    fn round_short<T: Float>(inputs: &[&[u8]], layers: &[&Floats], divisor: u32, out: &mut [u8], doubts: &mut Doubts) -> ();
+    fn round_short<T: Float>(operands: Operands<'_>, divisor: u32, out: &mut [u8], doubts: &mut Doubts) -> ();
     /// Adds some of the first `words` to `sums`, all exactly, and returns how many.
     fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize;
     /// For each word, how many bits come before the zeros at its end.

@@ -2,9 +2,9 @@
 
 use num_traits::{Bounded, One, Saturating, WrappingSub, Zero};
 
-use super::{Body, Bytes, Codes};
+use super::{Body, Bytes, Codes, Operands};
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Floats, Layer, Short, Word};
+use crate::block::{BLOCK, Layer, Short, Word};
 use crate::doubts::Doubts;
 use crate::element::Float;
 use crate::expansion::two_sum;
@@ -83,8 +83,7 @@ impl Estimates {
 
 #[inline(always)]
 fn estimate<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
+    Operands { inputs, layers }: Operands<'_>,
     Estimates { sums, slacks }: &mut Estimates,
 ) {
     #[inline(always)]
@@ -107,27 +106,21 @@ fn estimate<T: Float>(
 }
 
 #[inline(always)]
-pub fn sum_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
-    sums: &mut Short,
-    doubts: &mut Doubts,
-) {
+pub fn sum_short<T: Float>(operands: Operands<'_>, sums: &mut Short, doubts: &mut Doubts) {
     let mut estimates = Estimates::ZERO;
-    estimate::<T>(inputs, layers, &mut estimates);
+    estimate::<T>(operands, &mut estimates);
     estimates.keep(sums, doubts);
 }
 
 #[inline(always)]
 pub fn round_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
+    operands: Operands<'_>,
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,
 ) {
     let mut estimates = Estimates::ZERO;
-    estimate::<T>(inputs, layers, &mut estimates);
+    estimate::<T>(operands, &mut estimates);
     estimates.round::<T>(divisor, out, doubts);
 }
 

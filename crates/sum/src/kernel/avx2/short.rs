@@ -9,7 +9,7 @@ use crate::Dtype;
 use crate::block::{BLOCK, Floats, Short};
 use crate::doubts::Doubts;
 use crate::element::Float;
-use crate::kernel::{portable, prefetch};
+use crate::kernel::{Operands, portable, prefetch};
 
 /// Elements at a time: as many as the registers hold.
 const TILE: usize = 32;
@@ -27,31 +27,24 @@ impl Bounds {
     #[inline]
     #[target_feature(enable = "avx2,fma,f16c")]
     fn each<T: Float>(
-        inputs: &[&[u8]],
-        layers: &[&Floats],
+        operands: Operands<'_>,
         mut take: impl FnMut(&Upward, usize, Self),
     ) -> Option<()> {
         Upward::run(|upward| {
             for index in 0..BLOCK / TILE {
-                let (mut up, inputs, layers) = match inputs {
-                    [input, rest @ ..] => (load::<T>(input, index), rest, layers),
-                    [] => (of_layer(layers[0], index), inputs, &layers[1..]),
+                let loads = (|it: &_| load::<T>(it, index), |it: &_| of_layer(it, index));
+                let start = |up: Tile| {
+                    let mut negated = up;
+                    negated.iter_mut().for_each(|it| *it = negate(*it));
+                    Self { up, negated }
                 };
-                let mut negated = up;
-                negated.iter_mut().for_each(|it| *it = negate(*it));
-                let mut add = |terms: Tile| {
+                let bounds = operands.fold(loads, start, |Self { up, negated }, terms| {
                     for at in 0..VECTORS {
                         up[at] = upward.add(up[at], terms[at]);
                         negated[at] = upward.subtract(negated[at], terms[at]);
                     }
-                };
-                for input in inputs {
-                    add(load::<T>(input, index));
-                }
-                for layer in layers {
-                    add(of_layer(layer, index));
-                }
-                take(upward, index, Self { up, negated });
+                });
+                take(upward, index, bounds);
             }
         })
     }
@@ -142,24 +135,18 @@ fn swap(quarters: __m256i) -> __m256i {
 
 #[inline]
 #[target_feature(enable = "avx2,fma,f16c")]
-pub fn sum_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
-    sums: &mut Short,
-    doubts: &mut Doubts,
-) {
-    let done = Bounds::each::<T>(inputs, layers, |_, index, bounds| {
+pub fn sum_short<T: Float>(operands: Operands<'_>, sums: &mut Short, doubts: &mut Doubts) {
+    let done = Bounds::each::<T>(operands, |_, index, bounds| {
         sums.0.as_chunks_mut::<TILE>().0[index] = cast(bounds.up);
         doubts.0[index] = bits(bounds.compare::<_CMP_NEQ_UQ>(0), bounds.compare::<_CMP_NEQ_UQ>(1));
     });
-    done.unwrap_or_else(|| portable::sum_short::<T>(inputs, layers, sums, doubts));
+    done.unwrap_or_else(|| portable::sum_short::<T>(operands, sums, doubts));
 }
 
 #[inline]
 #[target_feature(enable = "avx2,fma,f16c")]
 pub fn round_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
+    operands: Operands<'_>,
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,
@@ -168,7 +155,7 @@ pub fn round_short<T: Float>(
     let whole = _mm256_set1_ps(divisor as f32);
     let factor = divisor.is_power_of_two().then(|| _mm256_set1_ps(1.0 / divisor as f32));
     let tiles = out[..2 * BLOCK].as_chunks_mut::<{ 2 * TILE }>().0;
-    let done = Bounds::each::<T>(inputs, layers, |upward, index, mut bounds| {
+    let done = Bounds::each::<T>(operands, |upward, index, mut bounds| {
         if divisor > 1 {
             bounds.divide(upward, whole, factor);
         }
@@ -186,5 +173,5 @@ pub fn round_short<T: Float>(
         tiles[index] = cast(elements);
         doubts.0[index] = bits(doubtful[0], doubtful[1]);
     });
-    done.unwrap_or_else(|| portable::round_short::<T>(inputs, layers, divisor, out, doubts));
+    done.unwrap_or_else(|| portable::round_short::<T>(operands, divisor, out, doubts));
 }

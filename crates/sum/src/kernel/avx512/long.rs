@@ -9,6 +9,7 @@ use super::{DOWN, UP, prefetch, read};
 use crate::Dtype;
 use crate::block::{BLOCK, Layer};
 use crate::element::Float;
+use crate::kernel::Operands;
 
 /// Elements at a time: enough to keep the adders busy.
 const TILE: usize = 32;
@@ -83,7 +84,8 @@ fn widen<T: Float>(bytes: &[u8], first: usize) -> __m512d {
 fn try_short<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> u8 {
     let mut inexact = 0;
     for (index, tile) in tiles(sums).iter_mut().enumerate() {
-        let bounds = Bounds::<{ TILE / 16 }>::of::<T>(inputs, &[], index * TILE);
+        let bounds =
+            Bounds::<{ TILE / 16 }>::of::<T>(Operands { inputs, layers: &[] }, index * TILE);
         inexact |= u8::from(!bounds.are_equal()) << index;
         *tile = cast::<_, [__m256; TILE / 8]>(bounds.up).map(|half| _mm512_cvtps_pd(half));
     }

@@ -9,6 +9,7 @@ use crate::Dtype;
 use crate::block::{BLOCK, Floats, Short};
 use crate::doubts::Doubts;
 use crate::element::Float;
+use crate::kernel::Operands;
 
 /// Elements at a time: as many as the registers hold.
 const TILE: usize = 128;
@@ -24,30 +25,24 @@ impl<const N: usize> Bounds<N> {
     /// Those of the elements from `first` on.
     #[inline]
     #[target_feature(enable = "avx512bw,avx512dq")]
-    pub fn of<T: Float>(inputs: &[&[u8]], layers: &[&Floats], first: usize) -> Self {
+    pub fn of<T: Float>(operands: Operands<'_>, first: usize) -> Self {
         let of_layer = |layer: &Floats| {
             (0..N).for_each(|line| prefetch(layer, 4 * (BLOCK + first) + 64 * line));
             read::<[__m512; N]>(layer, 4 * first)
         };
-        let (mut up, inputs, layers) = match inputs {
-            [input, rest @ ..] => (load::<T, N>(input, first), rest, layers),
-            [] => (of_layer(layers[0]), inputs, &layers[1..]),
-        };
-        let mut down = up;
-        let mut add = |terms: [__m512; N]| {
-            for at in 0..N {
-                up[at] = _mm512_add_round_ps::<UP>(up[at], terms[at]);
-                // Multiplying by one moves this addition to units that would be idle.
-                down[at] = _mm512_fmadd_round_ps::<DOWN>(terms[at], _mm512_set1_ps(1.0), down[at]);
-            }
-        };
-        for input in inputs {
-            add(load::<T, N>(input, first));
-        }
-        for layer in layers {
-            add(of_layer(layer));
-        }
-        Self { down, up }
+        let loads = (|it: &_| load::<T, N>(it, first), of_layer);
+        operands.fold(
+            loads,
+            |up| Self { down: up, up },
+            |Self { down, up }, terms| {
+                for at in 0..N {
+                    up[at] = _mm512_add_round_ps::<UP>(up[at], terms[at]);
+                    // Multiplying by one moves this addition to units that would be idle.
+                    down[at] =
+                        _mm512_fmadd_round_ps::<DOWN>(terms[at], _mm512_set1_ps(1.0), down[at]);
+                }
+            },
+        )
     }
 
     #[inline]
@@ -87,14 +82,9 @@ fn load<T: Float, const N: usize>(input: &[u8], first: usize) -> [__m512; N] {
 
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq")]
-pub fn sum_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
-    sums: &mut Short,
-    doubts: &mut Doubts,
-) {
+pub fn sum_short<T: Float>(operands: Operands<'_>, sums: &mut Short, doubts: &mut Doubts) {
     for (index, sums) in sums.0.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
-        let bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
+        let bounds = Bounds::<VECTORS>::of::<T>(operands, index * TILE);
         *sums = cast(bounds.up);
         if !bounds.are_equal() {
             let differ = |at: usize| _mm512_cmpneq_ps_mask(bounds.up[at], bounds.down[at]);
@@ -106,14 +96,13 @@ pub fn sum_short<T: Float>(
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq")]
 pub fn round_short<T: Float>(
-    inputs: &[&[u8]],
-    layers: &[&Floats],
+    operands: Operands<'_>,
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,
 ) {
     for (index, out) in out[..2 * BLOCK].as_chunks_mut::<{ 2 * TILE }>().0.iter_mut().enumerate() {
-        let mut bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
+        let mut bounds = Bounds::<VECTORS>::of::<T>(operands, index * TILE);
         let from_up = quotients::<T>(bounds.up, divisor);
         *out = cast(from_up);
         if !bounds.are_equal() {
