@@ -34,6 +34,8 @@ use super::mapping::Mapping;
 use super::private_block::PrivateBlock;
 use super::ring_pair::{Descriptor, RingPair, WORDS};
 
+mod seats;
+
 /// The words at the start of every rank's file, each on a cache line of its own.
 #[derive(Clone, Copy)]
 enum Header {
@@ -42,15 +44,13 @@ enum Header {
     Sleep(usize),
     /// Set when the rank leaves the job on purpose.
     Goodbye,
-    /// One more than the core on which a caller last waited, or zero.
-    Core,
 }
 
 const SPACING_BYTES: usize = 128;
 const GOODBYE_AT: usize = (1 + MOST_WORKERS) * SPACING_BYTES;
-const CORE_AT: usize = GOODBYE_AT + SPACING_BYTES;
+const SEATS_AT: usize = GOODBYE_AT + SPACING_BYTES;
 /// Where its [`Votes`] follow them.
-const VOTES_AT: usize = CORE_AT + SPACING_BYTES;
+const VOTES_AT: usize = SEATS_AT + size_of::<seats::Seats>().next_multiple_of(SPACING_BYTES);
 /// And then its words of the [`Board`].
 const BOARD_AT: usize = VOTES_AT + 8 * Votes::WORDS;
 const _: () = assert!(BOARD_AT + 8 * BOARD_WORDS <= super::heap::HEADER_BYTES);
@@ -60,7 +60,6 @@ impl Header {
         let offset = match self {
             Self::Sleep(thread) => thread * SPACING_BYTES,
             Self::Goodbye => GOODBYE_AT,
-            Self::Core => CORE_AT,
         };
         &mapping.words::<1>(offset)[0]
     }
@@ -324,18 +323,6 @@ impl Peers {
     pub fn publish(&self, votes: Votes) {
         let places = self.heap.mapping().words::<{ Votes::WORDS }>(VOTES_AT);
         places.iter().zip(votes.to_words()).for_each(|(place, word)| place.store(word, SeqCst));
-    }
-
-    /// Tells the neighbours on which core a caller waits.
-    pub fn publish_core(&self, core: Option<usize>) {
-        let word = core.map_or(0, |it| it as u64 + 1);
-        Header::Core.of(self.heap.mapping()).store(word, Relaxed);
-    }
-
-    /// What they have last said of theirs.
-    pub fn neighbours_cores(&self) -> impl Iterator<Item = usize> {
-        let word = |it: &Neighbour| Header::Core.of(&it.lender.mapping).load(Relaxed);
-        self.neighbours.iter().filter_map(move |it| (word(it) as usize).checked_sub(1))
     }
 
     /// Tells the neighbours that this rank's exit is on purpose.

@@ -202,10 +202,7 @@ impl Driven for Hand {
         let Some(had_mail) = self.read_mail() else { return ControlFlow::Break(()) };
         let began = now();
         let Self { worker, io, .. } = self;
-        if self.seats.sit(self.number) && worker.is_busy() {
-            // A worker that cannot move is only slower.
-            let _ = self.seats.move_away();
-        }
+        self.seats.seat_worker(self.number, &io.peers, || worker.is_busy());
         if is_polling {
             io.announce_polling();
         }
@@ -227,6 +224,10 @@ impl Driven for Hand {
         let turn = Turn::ended(at, had_input, wake, worker.coalesce_interval());
         self.wake = turn.wake;
         ControlFlow::Continue(turn)
+    }
+
+    fn is_awaited(&self) -> Option<bool> {
+        Some(self.seats.is_caller_waiting())
     }
 
     fn sleep(&mut self, wake: Time) -> ControlFlow<()> {

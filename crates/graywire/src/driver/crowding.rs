@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use graywire_shm::peers::Peers;
 use graywire_wire::Time;
-use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu};
 use nix::unistd::Pid;
+
+use super::seats::move_to;
 
 /// The kernel knows the machine better, and has several ticks in which to part them.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -25,13 +27,13 @@ impl Crowding {
     /// Learns that the calling thread has `now` got back a core that it had offered.
     pub fn handle_return(&mut self, now: Time, peers: &Peers) {
         let Ok(core) = sched_getcpu() else { return };
-        if peers.neighbours_cores().any(|it| it == core) && self.has_lasted(now) {
+        if peers.drivers_seats().any(|it| it == core) && self.has_lasted(now) {
             // Or the neighbour would leave too.
-            peers.publish_core(None);
+            peers.publish_seat(None);
             // A thread that cannot move is only slower.
-            let _ = leave(core, peers.neighbours_cores());
+            let _ = leave(core, peers.drivers_seats());
         }
-        peers.publish_core(sched_getcpu().ok());
+        peers.publish_seat(sched_getcpu().ok());
     }
 
     fn has_lasted(&mut self, now: Time) -> bool {
@@ -47,18 +49,12 @@ impl Crowding {
 fn leave(core: usize, taken: impl Iterator<Item = usize>) -> nix::Result<()> {
     let this_thread = Pid::from_raw(0);
     let allowed = sched_getaffinity(this_thread)?;
-    let (mut free, mut nearest, mut all) = (allowed, CpuSet::new(), CpuSet::new());
+    let (mut free, mut nearest) = (allowed, CpuSet::new());
     taken.chain([core]).for_each(|it| _ = free.unset(it));
     let choices = (0..CpuSet::count()).filter(|&it| free.is_set(it) == Ok(true));
     let Some(choice) = choices.min_by_key(|it| it.abs_diff(core)) else { return Ok(()) };
     nearest.set(choice)?;
-    (0..CpuSet::count()).try_for_each(|it| all.set(it))?;
-    sched_setaffinity(this_thread, &nearest)?;
-    // Linux remembers a mask that it is given. A thread that had none must still follow its cpuset, if that grows.
-    match sched_setaffinity(this_thread, &all).and_then(|()| sched_getaffinity(this_thread)) {
-        Ok(usual) if usual == allowed => Ok(()),
-        _ => sched_setaffinity(this_thread, &allowed),
-    }
+    move_to(&nearest, &allowed)
 }
 
 #[test]
@@ -76,7 +72,7 @@ fn a_caller_keeps_its_affinity_whether_or_not_it_can_move() {
     let mut allowed = sched_getaffinity(this_thread).unwrap();
     let cores = Vec::from_iter((0..CpuSet::count()).filter(|&it| allowed.is_set(it).unwrap()));
     for &core in &cores {
-        sched_setaffinity(this_thread, &allowed).unwrap();
+        nix::sched::sched_setaffinity(this_thread, &allowed).unwrap();
         for taken in [&[][..], &cores] {
             leave(core, taken.iter().copied()).unwrap();
             assert_eq!(sched_getaffinity(this_thread), Ok(allowed));

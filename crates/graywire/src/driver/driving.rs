@@ -219,7 +219,7 @@ impl Caller<'_> {
         if polling.is_ever_allowed() {
             self.driver.with_core(|core| {
                 core.announce_polling();
-                core.peers().publish_core(sched_getcpu().ok());
+                core.peers().publish_seat(sched_getcpu().ok());
             })?;
         }
         polling.begin_call(now());

@@ -1,18 +1,20 @@
-//! Keeps a rank's threads on different cores, and off that of a caller that computes, without pinning any.
+//! Keeps a server's threads on different cores, and off that of a caller that computes, without pinning any.
 //!
 //! The kernel often wakes a thread on the core of the one that woke it, and may leave the two
 //! there for longer than a call lasts. Pinning is worse: the caller's thread is not ours to pin, and
-//! a pinned worker cannot leave the caller's core. See `journal/data-path.md` and `journal/whole-steps.md`.
+//! a pinned worker cannot leave the caller's core. See `journal/data-path.md`, `journal/whole-steps.md` and
+//! `journal/shared-cores.md`.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::ThreadId;
 use std::time::Duration;
 
 use graywire_engine::MOST_WORKERS;
+use graywire_shm::peers::Peers;
 use graywire_wire::Time;
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::Pid;
@@ -32,6 +34,7 @@ struct Shared {
     /// That of the `caller`, while it computes.
     callers_core: AtomicUsize,
     caller: Mutex<Option<Caller>>,
+    has_large_collectives: AtomicBool,
 }
 
 /// The thread that last left a large collective to run beside it.
@@ -44,7 +47,8 @@ struct Caller {
 impl Default for Seats {
     fn default() -> Self {
         let threads = std::array::from_fn(|_| NOWHERE.into());
-        Self(Arc::new(Shared { threads, callers_core: NOWHERE.into(), caller: Mutex::default() }))
+        let (callers_core, (caller, has_large_collectives)) = (NOWHERE.into(), Default::default());
+        Self(Arc::new(Shared { threads, callers_core, caller, has_large_collectives }))
     }
 }
 
@@ -80,6 +84,48 @@ impl Seats {
         self.0.callers_core.store(NOWHERE, Relaxed);
     }
 
+    /// Follows a turn of the engine's driver, whichever thread that is.
+    pub fn handle_engines_turn(&self, peers: &Peers, has_large_collectives: bool) {
+        peers.publish_seat(sched_getcpu().ok());
+        if self.0.has_large_collectives.load(Relaxed) != has_large_collectives {
+            self.0.has_large_collectives.store(has_large_collectives, Relaxed);
+        }
+    }
+
+    /// Whether a large collective is open, and its caller does not compute. The other ranks' then probably do not
+    /// either, so a core on which none of the server's threads was seen is idle.
+    pub fn is_caller_waiting(&self) -> bool {
+        self.0.has_large_collectives.load(Relaxed) && self.0.callers_core.load(Relaxed) == NOWHERE
+    }
+
+    /// Has the worker that is this `thread` leave a core that it shares. Only one whose caller waits minds other ranks.
+    pub fn seat_worker(&self, thread: usize, peers: &Peers, is_busy: impl FnOnce() -> bool) {
+        let (is_beside_own, core) = (self.sit(thread), sched_getcpu());
+        let is_beside_neighbour = || peers.neighbours_seats().any(|it| core == Ok(it));
+        let has_moved = self.is_caller_waiting()
+            && (is_beside_own || is_beside_neighbour())
+            && self.move_to_idle_core(peers) == Ok(true);
+        // A worker that cannot move is only slower.
+        if has_moved || is_beside_own && is_busy() && self.move_away().is_ok() {
+            self.sit(thread);
+        }
+        peers.publish_seat(sched_getcpu().ok());
+    }
+
+    /// Says whether the calling thread may use a core on which none of the server's threads was seen, and is there now.
+    fn move_to_idle_core(&self, peers: &Peers) -> nix::Result<bool> {
+        let (this_thread, own) =
+            (Pid::from_raw(0), self.0.threads.iter().map(|it| it.load(Relaxed)));
+        let allowed = sched_getaffinity(this_thread)?;
+        let mut idle = allowed;
+        own.chain(peers.neighbours_seats()).for_each(|it| _ = idle.unset(it));
+        if idle == CpuSet::new() {
+            return Ok(false);
+        }
+        peers.publish_seat(None);
+        move_to(&idle, &allowed).map(|()| true)
+    }
+
     /// Notes where the calling `thread` is, and says whether an earlier one or the caller is there too.
     pub fn sit(&self, thread: usize) -> bool {
         let (Ok(core), Shared { threads, callers_core, .. }) = (sched_getcpu(), &*self.0) else {
@@ -102,8 +148,19 @@ impl Seats {
         let mut free = others;
         self.0.threads.iter().for_each(|it| _ = free.unset(it.load(Relaxed)));
         let must_share = free == CpuSet::new() && sched_getcpu() == Ok(callers_core);
-        sched_setaffinity(this_thread, if must_share { &others } else { &free })?;
-        sched_setaffinity(this_thread, &allowed)
+        move_to(if must_share { &others } else { &free }, &allowed)
+    }
+}
+
+/// Moves the calling thread to one of these `cores`, and then lets it use all that it was `allowed` again.
+pub fn move_to(cores: &CpuSet, allowed: &CpuSet) -> nix::Result<()> {
+    let (this_thread, mut all) = (Pid::from_raw(0), CpuSet::new());
+    (0..CpuSet::count()).try_for_each(|it| all.set(it))?;
+    sched_setaffinity(this_thread, cores)?;
+    // Linux remembers a mask that it is given. A thread that had none must still follow its cpuset, if that grows.
+    match sched_setaffinity(this_thread, &all).and_then(|()| sched_getaffinity(this_thread)) {
+        Ok(usual) if usual == *allowed => Ok(()),
+        _ => sched_setaffinity(this_thread, allowed),
     }
 }
 

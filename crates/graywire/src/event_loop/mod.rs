@@ -26,6 +26,11 @@ pub trait Driven {
     /// Sleeps until input comes or it is time to `wake`, unless input has come since the last turn.
     fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End>;
 
+    /// If it is a worker, whether a caller has nothing to do but wait for it.
+    fn is_awaited(&self) -> Option<bool> {
+        None
+    }
+
     /// Whether the input that it now awaits is worth polling for.
     fn wants_to_poll(&self) -> bool {
         true
@@ -88,6 +93,7 @@ fn take_turns<D: Driven>(
     loop {
         let turn = driven.turn(std::mem::take(&mut is_polling))?;
         let ended = now();
+        driven.is_awaited().inspect(|&it| polling.suit_worker(it));
         polling.handle_turn(turn.at, ended, turn.had_input, turn.has_work());
         if turn.has_work() {
             continue;

@@ -74,6 +74,15 @@ impl Polling {
         Self { least: SPIN / 10, ..Self::of_worker() }
     }
 
+    /// A worker that `is_awaited` polls as long as its caller does. If it slept in the gaps of a call, each of its
+    /// neighbours' pieces would wake it, and the kernel would gather such workers on a few cores.
+    pub(super) fn suit_worker(&mut self, is_awaited: bool) {
+        if self.is_ever_allowed() {
+            let model = if is_awaited { Self::of_callers() } else { Self::of_worker() };
+            (self.longest, self.earned_percent) = (model.longest, model.earned_percent);
+        }
+    }
+
     pub fn is_ever_allowed(&self) -> bool {
         !self.longest.is_zero()
     }

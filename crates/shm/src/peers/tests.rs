@@ -114,3 +114,18 @@ fn a_dead_neighbours_heap_is_unmapped_in_the_background() {
     assert!(maps.contains(&format!("{start:x}-")));
     drop(release);
 }
+
+#[test]
+fn a_neighbour_sees_where_each_thread_sits_until_it_leaves_or_exits() {
+    let (mut a, mut b) = (end(0, 0), end(1, 0));
+    connect(&mut a, &mut b);
+    let last_worker = Peers::new(0, MOST_WORKERS, a.peers.heap.sibling());
+    let seen = |by: &End| Vec::from_iter(by.peers.neighbours_seats());
+    a.peers.publish_seat(Some(0));
+    last_worker.publish_seat(Some(700));
+    assert_eq!([seen(&a), seen(&b)], [vec![], vec![0, 700]]);
+    assert!(b.peers.drivers_seats().eq([0]));
+    a.peers.publish_seat(None);
+    assert_eq!(seen(&b), [700]);
+    assert!(!b.peers.disconnect(a.process, |_, _| {}).is_clean && seen(&b).is_empty());
+}

@@ -36,6 +36,17 @@ fn sparse_input_earns_little_polling_and_steady_work_earns_the_most() {
 }
 
 #[test]
+fn a_worker_polls_as_a_caller_does_only_while_one_waits_for_it() {
+    let poll = |mut polling: Polling, is_awaited: &[bool]| {
+        is_awaited.iter().for_each(|&it| polling.suit_worker(it));
+        last_poll(polling, 250, 300)
+    };
+    assert_eq!(poll(Polling::of_worker(), &[true]), 2000);
+    assert_eq!(poll(Polling::of_worker(), &[true, false]), 400);
+    assert_eq!(poll(Polling::default(), &[true]), 0);
+}
+
+#[test]
 fn brief_calls_poll_for_nothing_and_a_few_slow_ones_end_that() {
     let (mut polling, now) = (Polling::of_callers(), &mut Time(1_000_000_000));
     let polls = [(); 5].map(|()| {
