@@ -9,6 +9,9 @@ use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::{Done, Event, GroupId, Ticket};
 
+/// To copy a result of this size takes longer than a turn that only passes its commit on.
+const LEAST_POSTPONED_BYTES: usize = 64 << 10;
+
 struct Committed {
     /// `None` for a message.
     seq: Option<u64>,
@@ -22,11 +25,14 @@ struct Committed {
 #[derive(Default)]
 pub(super) struct CopyOut {
     queue: VecDeque<Committed>,
+    /// Whether this turn copies nothing, so that the workers and the ranks that wait for the commit hear of it first.
+    is_postponed: bool,
 }
 
 impl CopyOut {
     pub fn push(&mut self, seq: u64, pending: PendingCall, effects: &mut Effects) {
         let PendingCall { ticket, buffers, result, whole, workers, .. } = pending;
+        self.is_postponed |= self.queue.is_empty() && buffers.lengths()[1] >= LEAST_POSTPONED_BYTES;
         if let Some(whole) = whole {
             buffers.replace_shared(whole);
         }
@@ -62,8 +68,11 @@ impl CopyOut {
         self.queue.is_empty()
     }
 
-    /// Has about `bytes` copied, and ends the calls of which nothing is then left to take.
+    /// Has about `bytes` copied, and ends the calls of which nothing is then left to take. `usize::MAX` is all, now.
     pub fn work(&mut self, mut bytes: usize, group: GroupId, effects: &mut Effects) {
+        if std::mem::take(&mut self.is_postponed) && bytes < usize::MAX {
+            return;
+        }
         while let Some(call) = self.queue.front() {
             if let Some(pieces) = call.buffers.claim().write(bytes) {
                 bytes = bytes.saturating_sub(pieces.pieces().iter().map(|it| it.1.len()).sum());
