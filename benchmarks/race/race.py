@@ -15,10 +15,13 @@ no reducer, so there it only sums the gradients in place, with neither a divisio
   CPU s/GB  a rank's processor time
   wire      what a host sent, over the least that it must send
   held MiB  a host's memory after the last call, beyond its ranks' buffers
+
+On limited links a row also gives the share of their rate that the least bytes would have taken.
 """
 
 import argparse
 import math
+import random
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -68,7 +71,7 @@ def entrants(job: Job, args: argparse.Namespace) -> dict[str, Entrant]:
 
 
 def race(args: argparse.Namespace) -> Runs:
-    """Runs the entrants in turn, and in the opposite order in every other round."""
+    """Runs the entrants in turn, in an order that is drawn anew for each race and reversed for each round."""
     cases = [Case.parse(it) for it in args.cases]
     shape = parse_shape(args.shape)
     if args.strike is not None and (len(cases) > 1 or cases[0].turns[1] < 3):
@@ -85,7 +88,7 @@ def race(args: argparse.Namespace) -> Runs:
             hosts.harm(args.loss)
         job = Job(hosts, shape, args.sum, args.tensors, args.strike, args.patience)
         everyone = entrants(job, args)
-        names = list(everyone)
+        names = random.sample(list(everyone), len(everyone))
         for turn in range(args.rounds):
             for name in names[:: -1 if turn % 2 else 1]:
                 try:
@@ -94,7 +97,7 @@ def race(args: argparse.Namespace) -> Runs:
                     results = dict.fromkeys(cases, Result([math.inf]))
                 for case, result in results.items():
                     runs[case].setdefault(name, []).append(result)
-    return runs
+    return {case: {it: runs[case][it] for it in everyone if it in runs[case]} for case in cases}
 
 
 if __name__ == "__main__":

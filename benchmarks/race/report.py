@@ -4,6 +4,7 @@ import argparse
 import math
 import os
 import statistics
+from pathlib import Path
 
 from case import STEPS, Case, parse_shape
 from entrants import Result
@@ -22,7 +23,7 @@ def report(args: argparse.Namespace, runs: Runs) -> None:
     print(_title(args))
     for case, table in runs.items():
         if args.strike is None:
-            _print_speeds(case, table, parse_shape(args.shape))
+            _print_speeds(case, table, parse_shape(args.shape), args.mbits)
         else:
             _print_onsets(case, table)
 
@@ -31,13 +32,17 @@ def _title(args: argparse.Namespace) -> str:
     rates = f" of {'/'.join(map(str, args.mbits))} Mbit/s" if args.mbits else ""
     percent = args.loss if args.strike is None else args.strike
     loss = "" if percent is None else f", one losing {percent}%"
+    vectors = "with" if "avx512" in Path("/proc/cpuinfo").read_text() else "without"
     return (
         f"{args.shape} on {args.cores} cores a host, {args.nics} NICs{rates}{loss}, MTU {args.mtu},"
-        f" {args.data} in {args.tensors} tensors, {args.sum} sums, load {os.getloadavg()[0]:.0f}"
+        f" {args.data} in {args.tensors} tensors, {args.sum} sums, load {os.getloadavg()[0]:.0f},"
+        f" {vectors} AVX-512"
     )
 
 
-def _print_speeds(case: Case, table: dict[str, list[Result]], shape: list[int]) -> None:
+def _print_speeds(
+    case: Case, table: dict[str, list[Result]], shape: list[int], mbits: list[int]
+) -> None:
     def column(values: list[float | None], unit: float, digits: int = 2) -> str:
         known = [it for it in values if it is not None]
         return f"{statistics.median(known) / unit:9.{digits}f}" if known else f"{'-':>9}"
@@ -56,6 +61,9 @@ def _print_speeds(case: Case, table: dict[str, list[Result]], shape: list[int]) 
             column([it.wire_bytes for it in results], case.least_bytes(shape)),
             column([it.held_bytes for it in results], len(shape) << 20, digits=0),
             f"  {ms / STEP_MS:.0%} of a step" if case.operation in STEPS else "",
+            f"  {case.least_bytes(shape) / 125 / ms / sum(mbits):.0%} of the links"
+            if mbits
+            else "",
         ]
         print(f"  {name:26}{''.join(cells)}")
 
