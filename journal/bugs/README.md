@@ -36,7 +36,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
 - [SD5: `SEED=$((i + RANK))` stops a wrapper's second trial](SD5-a-seed-for-each-rank-stops-the-second-trial.md).
 - [SE8: A later run's backup keeps replacements from a run that was restored after it](SE8-a-later-runs-backup-keeps-replacements-out.md).
-- [SM1: A call that a stuck worker has failed is put down to the network](SM1-a-stuck-worker-is-put-down-to-the-network.md). Open. The call fails on every rank, by its deadline, with its buffers intact. Only the cause is wrong.
 - [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
 - [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md). Open. Its fix caused wrong bits, and was undone.
@@ -605,6 +604,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [SD0: A rank that has dropped its privileges does not start](SD0-a-rank-that-has-dropped-its-privileges-does-not-start.md).
 - [SD4 and SE6: Lightning's launcher is refused if the script has run `git`](SD4-a-script-that-runs-git-is-refused.md).
 - [SD6: An old snapshot with a loader is refused](SD6-an-old-snapshot-with-a-loader-is-refused.md).
+- [SM1: A call that a stuck worker has failed is put down to the network](SM1-a-stuck-worker-is-put-down-to-the-network.md). Mended. The call had failed on every rank, by its deadline, with its buffers intact. Only the cause was wrong.
 - [ST1: A killed torchrun's worker joins the next run](ST1-the-last-runs-worker-joins-the-next.md).
 - [ST2: On one node a restart joins the last attempt](ST2-a-restart-joins-the-last-attempt.md).
 - [ST3: A second static torchrun evicts a healthy rank](ST3-a-second-torchrun-evicts-a-rank.md).
