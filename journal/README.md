@@ -229,5 +229,6 @@ The older entries use names that the code has since exchanged for the field's ow
 - [slow-links.md](slow-links.md): stalls looked like queues and left the links idle; rails that excuse each other send few second copies; and sparing a slow server was undone.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
+- [shared-cores.md](shared-cores.md): different ranks' workers gathered on a few cores, which made a large call half as long again; and every collective's times from 64 KiB.
 - [memory-traffic.md](memory-traffic.md): a large call is within half again of what memory allows, so hiding the copy out gains nothing; and quicker sums with AVX2.
 - [beside-the-release.md](beside-the-release.md): `3da5b65a` and `4cbba83b` beside `7b8df9d9` and the rivals; large calls on 2 x 8 are up to twice as fast as they were, and most aims for speed are missed.

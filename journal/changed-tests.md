@@ -2176,3 +2176,7 @@ Not yet read by another. [The entry](gray-links-at-size.md#the-promise-for-thin-
 | `a_call_that_waits_for_slow_paths_is_not_outnumbered_by_small_probes` | Under one probe or echo for two frames, on a full path of 280 frames a second | **Removed.** `a_path_that_a_call_fills_with_few_frames_is_left_in_time` holds such paths, of 1,400 and 700 frames, to the 200 ms | It tested the exception to P3, which is gone. No test now limits the probes on such a path |
 | `time_to_a_verdict` | 0.5% of large frames: 131 and 194 ms where queues mark, and 51 and 112 in direct mode | 131 and **171**; 43 and **85** | No row is later than at `7b8df9d9`. One is 1 ms later than just before `7563a64e`: the worst for 5% up where queues mark, 41 for 40 |
 | `known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late`, `known_issue_a_spine_that_loses_much_may_still_double_a_steps_time`, `known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out` | More seeds, and queues of 3,000 bytes | Their text from before `7563a64e` | Each shows its bug so again. The last takes up to five minutes of a crowded machine |
+
+## A stuck worker (SM1)
+
+`known_issue_a_stuck_worker_is_put_down_to_the_network` is now `a_stuck_worker_is_not_put_down_to_the_network`. It has the same seed and assertion, and is no longer expected to fail. The campaign's judge counts the new cause, *busy*, as always unjust. Not yet read by another.

@@ -66,7 +66,7 @@ In the patch each thread shows its core in its heap, and a worker also leaves a 
 | In a bucket | 22.8, 21.5, 23.8 | 18.6, 21.4, 20.1 | 19.2, 19.8, 20.3 |
 | Ordinary, on 2 x 4 of another machine while something else took its cores | 13, 20, 20, 20, 22 | 18, 19, 22, 24, 26 | 28, 28, 29, 33, 33 |
 
-So it gains a tenth in buckets, and loses as much if the cores where nobody was seen are busy. While DDP's callers compute they will be, so it is not in the product. **It is the next thing to try,** for a rank whose caller is waiting, and timed on whole steps.
+So it gains a tenth in buckets, and loses as much if the cores where nobody was seen are busy. While DDP's callers compute they will be, so it was left out. [It is now in the product](shared-cores.md) for a rank whose caller is waiting.
 
 ## What changed
 
