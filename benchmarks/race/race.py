@@ -71,7 +71,7 @@ def entrants(job: Job, args: argparse.Namespace) -> dict[str, Entrant]:
 
 
 def race(args: argparse.Namespace) -> Runs:
-    """Runs the entrants in turn, in an order that is drawn anew for each race and reversed for each round."""
+    """Runs the entrants in turn, in a random order that is reversed in every other round."""
     cases = [Case.parse(it) for it in args.cases]
     shape = parse_shape(args.shape)
     if args.strike is not None and (len(cases) > 1 or cases[0].turns[1] < 3):
