@@ -9,7 +9,7 @@ use std::time::Duration;
 use graywire_plan::Collective;
 use graywire_wire::{Rank, Time};
 
-use super::SelfTest;
+use super::self_test::SelfTest;
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
