@@ -227,6 +227,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.
 - [passes-and-waits.md](passes-and-waits.md): a large call is busy with memory and packets, and hardly waits; every shape beside Open MPI; and why a lost NIC changes no plan while links keep up.
 - [slow-links.md](slow-links.md): stalls looked like queues and left the links idle; rails that excuse each other send few second copies; and sparing a slow server was undone.
+- [full-links.md](full-links.md): exact sums of real gradients send 1.14 times an ordered sum's bytes; two full links share a round trip and take turns at being idle, which an unmerged patch mends; and where the time goes with one core a host.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
 - [shared-cores.md](shared-cores.md): different ranks' workers gathered on a few cores, which made a large call half as long again; and every collective's times from 64 KiB.
