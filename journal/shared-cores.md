@@ -7,7 +7,7 @@ Through PyTorch, 25 MiB on 2 x 4 was [slower than in the release](beside-the-rel
 ## The method
 
 [`shared-cores-trial.patch`](shared-cores-trial.patch) times each phase, draws each thread's time line with its cores, and changes the variant from call to call within one job.
-It is for `@@BASE@@` with [the early deal](shared-cores-early-deal.patch). Figures are of `bf16` over 16 binades through PyTorch, at MTU 9,000, with every element checked, from a release build without LTO and with the clocks in it.
+It is for `203949f6` with [the early deal](shared-cores-early-deal.patch), as are the other patches here. Figures are of `bf16` over 16 binades through PyTorch, at MTU 9,000, with every element checked, from a release build without LTO and with the clocks in it.
 Each is one job's median of 8 to 16 calls, unless it says otherwise. There were two sittings, each on 32 idle virtual cores of an EPYC without AVX-512, whose host has other tenants. Variants that do the same differ by up to 5%.
 
 ## The cause
