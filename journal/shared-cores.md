@@ -99,6 +99,11 @@ On 4 x 1 no variant moved 25 MiB from 18 ms: a lone rank's threads already kept 
 
 No size or interface has a cliff. The worst gaps are the fixed costs of the shortest calls. At 25 MiB the four took 20.2, 13.1, 18.2 and 34.6 ms. In the second sitting the changes took an all-gather from 13.4 to 12.6, and an all-to-all from 30.7 to 28.1.
 
+## One walk over the short kernels' operands
+
+The three instruction sets now take one type, `Operands`. To share the loop over it as well took AVX2's final sum of two and four terms from 10.6 and 17.7 GB/s to 8.9 and 15.4, in the cache of a Zen 5 core, as the best of six runs.
+So AVX2 keeps its own loop, at 10.7 and 17.6. AVX-512's went from 22.6 and 35.0 to 28.7 and 38.3 with the shared form, as the best of five.
+
 ## What stands in the way
 
 | Gap | The measurement | What could close it |

@@ -27,24 +27,31 @@ impl Bounds {
     #[inline]
     #[target_feature(enable = "avx2,fma,f16c")]
     fn each<T: Float>(
-        operands: Operands<'_>,
+        Operands { inputs, layers }: Operands<'_>,
         mut take: impl FnMut(&Upward, usize, Self),
     ) -> Option<()> {
+        // `Operands::fold` would make a sum of few terms a seventh slower here.
         Upward::run(|upward| {
             for index in 0..BLOCK / TILE {
-                let loads = (|it: &_| load::<T>(it, index), |it: &_| of_layer(it, index));
-                let start = |up: Tile| {
-                    let mut negated = up;
-                    negated.iter_mut().for_each(|it| *it = negate(*it));
-                    Self { up, negated }
+                let (mut up, inputs, layers) = match inputs {
+                    [input, rest @ ..] => (load::<T>(input, index), rest, layers),
+                    [] => (of_layer(layers[0], index), inputs, &layers[1..]),
                 };
-                let bounds = operands.fold(loads, start, |Self { up, negated }, terms| {
+                let mut negated = up;
+                negated.iter_mut().for_each(|it| *it = negate(*it));
+                let mut add = |terms: Tile| {
                     for at in 0..VECTORS {
                         up[at] = upward.add(up[at], terms[at]);
                         negated[at] = upward.subtract(negated[at], terms[at]);
                     }
-                });
-                take(upward, index, bounds);
+                };
+                for input in inputs {
+                    add(load::<T>(input, index));
+                }
+                for layer in layers {
+                    add(of_layer(layer, index));
+                }
+                take(upward, index, Self { up, negated });
             }
         })
     }
