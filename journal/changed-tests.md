@@ -626,7 +626,7 @@ Ruled on [below](#the-allowances-for-a-long-gap-and-the-checks-own-changes).
 
 ## Congestion control in direct mode
 
-Not yet read by anyone else. See [congestion-control.md](congestion-control.md).
+Ruled on [below](#congestion-control-and-the-probes-jitter-read-again). See [congestion-control.md](congestion-control.md).
 
 | Test or check | Change |
 |---|---|
@@ -637,7 +637,7 @@ Not yet read by anyone else. See [congestion-control.md](congestion-control.md).
 
 ## A queue that is shorter than the jitter
 
-Not yet read by anyone else. See [probe-budget.md](probe-budget.md).
+Ruled on [below](#congestion-control-and-the-probes-jitter-read-again). See [probe-budget.md](probe-budget.md).
 
 | Test or check | Change |
 |---|---|
@@ -2155,21 +2155,21 @@ Wholly new tests were mostly not read, nor was the fabric's new wire beyond its 
 
 ## With the sparing of slow servers undone
 
-`4b7e8465` gives P4, the judge's count of false reroutes and its tests their earlier text, byte for byte. `a_slow_server_only_gives_its_input_and_takes_the_result` and the tests in `laggards.rs` went with the design. Not yet read by another.
+`4b7e8465` gives P4, the judge's count of false reroutes and its tests their earlier text, byte for byte. `a_slow_server_only_gives_its_input_and_takes_the_result` and the tests in `laggards.rs` went with the design. [Ruled on below.](#the-second-reading-of-the-changes-since-3da5b65a)
 
 ## A case that PyTorch 2.8 cannot make
 
 `test_bad_input_is_named_and_loses_nothing` gives `use_collectives=False` to `dcp.save` only from PyTorch 2.9 on. On 2.8 there is no such argument, and Python refuses it by name. The test had not got that far there: it failed on the case before, which is now mended in the `Writer`. On later releases it is unchanged.
-`test_the_sick_rank_is_named` has one more case, and each case's model has a hook that adds zeros to a gradient. Not yet read by another.
+`test_the_sick_rank_is_named` has one more case, and each case's model has a hook that adds zeros to a gradient. [Ruled on below.](#the-second-reading-of-the-changes-since-3da5b65a)
 
 ## The fabric rig's reading of verdicts
 
-Not yet read by another. `Job.verdicts` in `python/checks/fabric` sorted all ranks' lines by their text, and now reads each rank's log in its own order. The old way [invented verdicts](rigs-in-step.md#three-false-verdicts). Any rank's change from fit to faulty still counts, and no limit changed.
+[Ruled on below.](#the-second-reading-of-the-changes-since-3da5b65a) `Job.verdicts` in `python/checks/fabric` sorted all ranks' lines by their text, and now reads each rank's log in its own order. The old way [invented verdicts](rigs-in-step.md#three-false-verdicts). Any rank's change from fit to faulty still counts, and no limit changed.
 A fault that has not been left at the end of `--fault-s` now goes on until 1.4 s, so a late onset gets a time where it had none. It is late either way.
 
 ## With P3 whole again for thin paths
 
-Not yet read by another. [The entry](gray-links-at-size.md#the-promise-for-thin-paths) has the price.
+[Ruled on below.](#the-second-reading-of-the-changes-since-3da5b65a) [The entry](gray-links-at-size.md#the-promise-for-thin-paths) has the price.
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2179,4 +2179,21 @@ Not yet read by another. [The entry](gray-links-at-size.md#the-promise-for-thin-
 
 ## A stuck worker (SM1)
 
-`known_issue_a_stuck_worker_is_put_down_to_the_network` is now `a_stuck_worker_is_not_put_down_to_the_network`. It has the same seed and assertion, and is no longer expected to fail. The campaign's judge counts the new cause, *busy*, as always unjust. Not yet read by another.
+`known_issue_a_stuck_worker_is_put_down_to_the_network` is now `a_stuck_worker_is_not_put_down_to_the_network`. It has the same seed and assertion, and is no longer expected to fail. The campaign's judge counts the new cause, *busy*, as always unjust. [Ruled on below.](#the-second-reading-of-the-changes-since-3da5b65a)
+
+## The second reading of the changes since 3da5b65a
+
+Someone who made none of these changes read every hunk that removes or alters a line of a test, the judge, a campaign or a rig, in `4b7e8465` and from `b3ef519f` to `6fff8252`. Most new tests were read too. No test was run with its fix taken out.
+
+| Change | Ruling |
+|---|---|
+| The tests that `4b7e8465` removed | Stricter. `lab/judge` is byte for byte that of `fef99e94`, so no sparing is excused. `like_servers_keep_their_links_busy_and_none_is_spared` keeps its scenario and its limit |
+| `a_call_that_waits_for_slow_paths_is_not_outnumbered_by_small_probes` | **Looser on cost, and forced** by giving P3 back to thin paths. The new test holds the promise on eight seeds. Nothing limits the probes on such a path now |
+| `time_to_a_verdict` | Stricter: three figures fell, and none rose |
+| The detector's three expected failures | They hold no promise, and no passing test changed with them. That their old seeds show the bugs again may mean that earlier gains are lost. Nobody measured that |
+| `a_stuck_worker_is_not_put_down_to_the_network`, and *busy* in the campaign's judge | Stricter. The new cause is never excused |
+| `use_collectives` on PyTorch 2.8 | As strict. The argument does not exist there, and later releases run the same cases |
+| `test_the_sick_rank_is_named`; the engine's test of a NaN's sender; the stored snapshot and checkpoint | Stricter. The hook adds zeros in the older cases, and their assertions are the same |
+| The fabric rig's reading of verdicts | As strict. It drops only the order that sorting by text invented, and now reports a verdict once for each rank that logs it |
+| The rig's longer fault for a late onset | As strict. 200 ms and 1 s are unchanged |
+| `scripts/test-versions`; the race's drawn order and its rows for a step | As strict. The same tests and cases run |
