@@ -55,6 +55,8 @@ On 2 x 4 at 2 Gbit/s, with the new window too, a server sent 34.1 MB in place of
 | 2 x 8 at 200 Mbit/s, one bucket, one job in each row | Ordered: ms; full | Exact: ms; full | Exact bytes over ordered |
 |---|---|---|--:|
 | **`b3ef519f`** | **154; 86%** | **176; 84%** | **1.14** |
+| `b3ef519f` again, just after the next row | 151; 87% | 172; 86% | 1.13 |
+| **The patch** | **142; 92%** | **157; 93%** | **1.13** |
 | Only the patch's packing | 153; 87% | 185; 84% | 1.13 |
 | The patch, with four samples in all | 141; 92% | 160; 91% | 1.13 |
 | The same with the floor | 168; 81% | 181; 83% | 1.12 |

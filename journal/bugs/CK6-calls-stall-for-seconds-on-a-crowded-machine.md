@@ -12,4 +12,9 @@ The same seed held on `7b8df9d9` and on `d48c39c7`, once each.
 
 The transport showed [no collapse and no storm of repeats](../network-cost.md#ranks-that-are-short-of-cores) on crowded cores. Three servers of four ranks, with a core each at a load of 170, made 60 timed calls in each of three jobs, and the slowest took under 2.4 times the median.
 
+It did not come again at `b3ef519f`, in two jobs of that shape with no fault, on four shared cores of a machine at loads of 60 to 210. Each made 341 steps of 40 MB, in four calls at once.
+Payload never stopped for over 0.28 s. The slowest steps took 1.8 and 0.66 s, where the medians were 0.44 and 0.39.
+
+One cause in the transport is known that would slow a starved rank, and was not shown to be this: [a flow sends one burst in each turn](../plugin-turns.md), and [one lost train shortens that burst](../full-links.md#why-links-were-idle) for seconds.
+
 **Fix.** None was tried. Record each thread's state and its wait for a core during such a load, to tell a stall of the kernel's from one of Graywire's.
