@@ -20,6 +20,17 @@ three went to the records of KN19, KN32 and BU30, and one to `GRAYWIRE_STORE_POR
 
 Nothing had checked links. The first run of `scripts/check-links` found four that were already broken. It is 60 lines of our own, since it must also find the pages that comments and error messages name.
 
+## What readers found
+
+The short guarantees were compared with those of `7b8df9d9` by a model that had not written them. Cutting had widened two promises: messages seemed to outlast any error, and a stranger seemed harmless with authentication off.
+Both conditions are back. The exact terms had lost nothing. So a summary of a promise needs a second reader, even if every fact survives on another page.
+
+Another model followed the README and the manual from a clone, and every program gave the same weights with and without faults. Three things that it met are not mended, and were not traced:
+
+- On a busy machine `scripts/demo` says that its times are no evidence, and then rules P3 broken and exits with 1.
+- Under `graywire launch`, `sharded.py` logs `no-clean-link` for both servers as it exits in good order.
+- `recovering.py` logs `event=fenced` on all ranks 2 s after the replacement has joined, and then ends with the right weights.
+
 ## Figures that left the documents
 
 They are as the documents gave them at `b3ef519f`.
