@@ -5,9 +5,9 @@ from test_run_silence import strike
 from virtual_run import Network
 
 
-def saving(hosts, spares, leeway=0, seed=0, **options):
+def saving(hosts, spares, leeway=0, seed=0, is_on_disk=False, **options):
     network = Network(seed, hosts, spares, leeway=leeway, **options)
-    network.is_training, network.is_saving = False, True
+    network.is_training, network.is_saving, network.is_on_disk = False, True, is_on_disk
     network.start(*network.indexes)
     network.run(6)
     assert network.places() and network.snapshot
@@ -47,6 +47,57 @@ def test_silent_hosts_are_waited_for_only_if_they_have_both_copies(spares, leewa
     network.isolate(*network.places()[1:5:3])
     network.run(6)
     assert network.places() and not network.returns_to_start
+
+
+def goes_on_with_its_save_once_all_answer(network):
+    network.run(10)
+    assert not network.places() and not network.ended
+    network.paused, network.cut = set(), set()
+    network.run(8)
+    assert network.places() and not network.returns_to_start
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("spares", "leeway"), [(3, 0), (0, 3)])
+@pytest.mark.parametrize("fault", ["kill", "power", "pause"])
+def test_a_launcher_that_has_not_heard_of_the_first_save_to_memory_is_waited_for(
+    spares, leeway, fault, seed
+):
+    """CK9. Its ranks go on until their lease lapses."""
+    network = saving(6, spares, leeway, seed, is_on_disk=True)
+    paused, neighbour = network.places()[1:3]
+    strike(network, "pause", paused)
+    network.save_to_memory()
+    strike(network, fault, neighbour)
+    goes_on_with_its_save_once_all_answer(network)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fault", ["pause", "power"])
+def test_a_first_save_to_memory_is_kept_though_the_job_was_already_ending(fault, seed):
+    """CK9. A script saves as it gets SIGTERM, which the leader has no report of."""
+    network = saving(6, 3, seed=seed, is_on_disk=True)
+    places = network.places()
+    for it in places:
+        network.machines[it].saving_s = 3
+    network.drain(places[1])
+    network.run(2)
+    network.save_to_memory()
+    network.run(0.5)
+    if fault == "pause":
+        strike(network, "pause", places[3]), strike(network, "pause", places[4])
+        goes_on_with_its_save_once_all_answer(network)
+    else:
+        strike(network, "power", places[2])
+        network.run(15)
+        assert network.statuses == {places[1]: 0} and not network.returns_to_start
+
+
+def test_silent_hosts_are_not_waited_for_while_every_save_is_on_disk():
+    network = saving(6, 3, is_on_disk=True)
+    network.isolate(*network.places()[1:3])
+    network.run(6)
+    assert network.places()
 
 
 def test_restarts_count_only_since_the_job_last_got_further():

@@ -102,6 +102,8 @@ class Network:
         self.broken, self.is_training = set(), True
         #: Whether ranks that are not training save to memory all the same, as a `Writer` does.
         self.is_saving = False
+        #: Whether those saves go to disk too, so that no copy in memory is needed.
+        self.is_on_disk = False
         #: When each job that has begun is to commit next, and the last snapshot's number.
         self.jobs, self.snapshot, self.returns_to_start = {}, 0, 0
         self._flying, self._order, self._recorded = [], itertools.count(), []
@@ -125,6 +127,12 @@ class Network:
     def drain(self, *indexes):
         for it in indexes:
             self.machines[it].launcher.wants_drain = True
+
+    def save_to_memory(self):
+        """The ranks end one save that is not on disk, whatever their launchers are doing."""
+        (members,) = self._full_jobs().values()
+        self.is_on_disk, self.snapshot = False, self.snapshot + 1
+        self._keep(members)
 
     @property
     def plan(self):
@@ -244,7 +252,7 @@ class Network:
         pieces = {
             piece for it in machines if it.copies[0] == self.snapshot for piece in it.copies[1]
         }
-        return not self.snapshot or len(pieces) == self._pieces
+        return not self.snapshot or self.is_on_disk or len(pieces) == self._pieces
 
     def _load(self, members):
         for it in members:
@@ -270,7 +278,8 @@ class Network:
         for place, it in enumerate(members):
             before, after = (place - 1) % len(members), (place + 1) % len(members)
             it.copies = self.snapshot, {before, place}
-            it.tell("shares" if self.is_training else "holds", [before, after])
+            partners = [] if self.is_on_disk else [before, after]
+            it.tell("shares" if self.is_training else "holds", partners)
 
 
 def started(seed, hosts, spares, **options):

@@ -7,6 +7,8 @@ replaces a rank by itself only in the simplest case, and any doubt about that is
 import hashlib
 import logging
 from collections import Counter
+from collections.abc import Mapping
+from typing import Any
 
 from graywire.run.places import Hosts
 from graywire.run.plan import Plan, Report, Rules, View
@@ -108,10 +110,18 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
         if calls[it]:
             known[it] = None if report.partners is None else list(report.partners)
     keepers = {it: [place, known.get(it)] for place, it in enumerate(plan.places)}
+    if any(known.values()):
+        # A launcher that names no partner may have been paused since before the last save.
+        keepers = _doubted(keepers)
     if any(it in (known.get(it) or ()) for it in plan.places):
         # Hosts that have left may have the second copies that this job has no room for.
         keepers = {**plan.keepers, **keepers}
     return plan._replace(keepers=keepers, kept_by=plan.job, call=call, is_behind=False)
+
+
+def _doubted(keepers: Mapping[str, list[Any]]) -> dict[str, list[Any]]:
+    """Takes a host whose copies were not needed to share them with any other."""
+    return {it: [place, partners or None] for it, (place, partners) in keepers.items()}
 
 
 def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
@@ -210,6 +220,8 @@ def _stop(plan: Plan, members: dict[str, Report], is_urgent: bool) -> Plan:
         job="",
         restarts=plan.restarts + 1,
         is_urgent=is_urgent,
+        # Ranks that have time to end may save to memory, and no report of that will be noted.
+        keepers=plan.keepers if is_urgent else _doubted(plan.keepers),
         # The next job may skip a call that has returned, and would then never fetch its snapshot.
         call=0 if members and all(it.is_between_calls for it in members.values()) else plan.call,
         progress=max([plan.progress, *(it.progress for it in members.values())]),
