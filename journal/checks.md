@@ -1095,3 +1095,75 @@ One stream failed because the check's own listener gave up on a starved sender. 
 
 **Not run:** 113 of the check's 173 trials on `3da5b65a`, among them `trees-*`, `script-*`, most shrinks and most stores that forget. The released NCCL, RDMA and so the plugin's early grants, a GPU, and the kernels for AVX2. The plugin's time to a verdict.
 Uplinks, spines and FRR. A server that really is slow. A backup restored over a save's folder (CM3), whose fix was only read. More than one machine.
+
+## The last check
+
+Someone who wrote none of the code ran all 173 trials on a release build of `f401d804`, with seeds 91101, 91202 and 91303. That was 352 runs with 9,311 faults, in 30 minutes on twenty cores, of which each trial had its own.
+23 trials had one seed, 121 had two and 29 had all three. Other tests ran on the machine's other twelve cores. No fault, limit or rule changed, and neither did `known.py`.
+
+**No run showed an inexact sum, a split outcome, a spoilt buffer or a hang. The check did not pass. It found a lost save, and 16 results that it rules wrong.**
+
+| What it found | Cause | Now |
+|---|---|---|
+| A save to memory had returned, and the next job loaded an older one | The launchers believed a paused one's old report ([CK9](bugs/CK9-a-first-save-to-memory-is-left-behind.md)) | Mended in `e4acaa3e`, but for a case that was found by reading |
+| 14 sums of two different steps | The check's caller ignored what `acknowledge` said ([CK11](bugs/CK11-an-acknowledged-commit-is-taken-for-a-failure.md)) | By design, and as at `7b8df9d9`. The guarantees now warn of it |
+| 2 sums of an unexpected size | The check's own mistake ([CK12](bugs/CK12-the-check-of-whole-steps-accuses-wrongly.md)). Both were right | Open |
+| One of the plugin's streams failed, with a rail to spare | Not traced ([CK10](bugs/CK10-a-plugin-stream-fails-beside-a-loss-of-large-frames.md)) | Open |
+
+The checker wrote CK9's fix, and another read it. It changes only the launcher's Python. Six of the twelve runs under the launcher that are counted below began after it, and so had it. All eight such trials then ran on it with seed 91202, and held, through 121 more faults and 228 loads.
+
+| Promise | Judged | New findings |
+|---|--:|--:|
+| B1: the exact result | 2,405,653 | 0 |
+| B1: only that step's sums and messages, for a loop around a whole step | 114,333 | **16** |
+| B2: one outcome | 574,934 | 0 |
+| D11: buffers intact after an error | 197,043 | 0 |
+| D26: no late write | 1,756,292 | 0 |
+| D22: messages whole, once and in order | 119,361 | 0 |
+| D68: the plugin's messages, 293 GB in all | 1,678,312 | 0 |
+| D68: no stream fails needlessly | 35,943 | **1** |
+| D66: `train`'s weights after a step | 18,275 | 0 |
+| D351: a load is of the last save | 276 | **3** |
+| D212: one shrink wins | 482 | 0 |
+| B9: the job goes on | 2,987 | 0 |
+| B4: no healthy link is left | 55 | 0 |
+| B5: 32 KB | 6,965 | 0 |
+| D12: no needless fence | 7,752 | **81** |
+| D13: the deadline | 3,018,906 | **26** |
+| D15: no needless failure | 147,991 | **16** |
+| D77: no step is asked for without a cause | 42,098 | **4** |
+| D21: the error names a rank that was struck | 27,022 | **2** |
+| B3: a link is left in 200 ms | 204 | **2** |
+| B3: the 15% | 12 | **1** |
+
+That is 152 new findings, and `known.py` explains 35 more. The check of `3da5b65a` had 199 new ones in 65 runs, and the same 60 trials now had 106 in 147 runs. The release's had 202 needless failures and late calls, where this has 42.
+**Those are not like for like:** most of the earlier findings came from busy cores, and this check had its own. Each call on each rank counts, so one event can give dozens.
+
+| Findings | Trial | What the record shows |
+|--:|---|---|
+| 79 | `carried-forgotten`, `workers-chaos` | Twice the first rank was killed or paused while another server was cut off. That fits the loss of two deciders of three, X1406 |
+| 2 | `steps-repeated` | Fences after a recovery that had timed out, which the rules allow (CK12) |
+| 26 | `waits-skippers`, `waits-tempest`, `workers-unruly` | Waits that timed out returned 10 to 53 ms late, as far as they were read (KN25). `waits-skippers` had 7 and 11, and with those seeds `7b8df9d9` had 17 and 13 |
+| 16 | `waits-tempest` | Two steps failed as eight ranks shared two cores, and the error said so (KN27) |
+| 4 | `views-groups` | As in the last two checks, which fitted CK3. They were not traced |
+| 2 | `lent-lone` | A NIC at 10 Mbit/s was not named, which limit 6 allows |
+| 1 | `agent-onsets` | 0.5% was left after 247 ms (CK7). The other 29 onsets under agents were in time |
+| 1 | `direct-three` | A link that lost 90% one way was not left within 600 ms (X1001). Another run of that seed held |
+| 1 | `direct-gray` | Steps took 1.41 times as long. One link of that run was left after 2.4 s, which the judge counts as unsure. Three more runs gave 0.80 to 1.18, and `7b8df9d9` gave 1.35 in the only one that could be judged |
+
+353 of 354 planted lies were caught. The one that was missed changes the last `ordered` sum on all ranks, which shows only if the same inputs were summed before. Whether they had been was not checked.
+
+| Program | What ran | Result |
+|---|---|---|
+| `hard_sums.py`, with **the kernels for AVX2** | Two servers of two and of four, and six of one | 1.5 million distinct elements were right, as were 0.5 million with AVX-512 |
+| [`lone_numbers.py`](../audit/lone_numbers.py), which is new | 60 drawn calls, a third with AVX2, and 90 on `db5546fa` | Every lone NaN or infinity's sender was named, and nobody for an overflow. On `b3ef519f`, 16 trials of 30 fail |
+| [`detours.py`](../audit/detours.py), which is new | 30 rounds of faulty uplinks under FRR, in which 20 agents were killed, ended or paused | A detour was seen in each. None outlived its agent or its fault, every leaf kept a way to the others, and all 1,380 steps were exact. It allows 2 s, and so does not time the 200 ms |
+| `apart.py` | Both modes, 12 rounds each | No sum was wrong |
+| `models.py --faults`, `heedless.py` | 12 programs with 29 steps run again; 30 s | Gloo's bits; held |
+
+This processor has AVX-512. To reach the other kernels, each rank cleared that bit in Rust's table of the processor's features before its first call. A profile on `db5546fa` then showed AVX2's kernels.
+
+Before the freeze, 68 runs on busy cores found no wrong result, loss or hang. They had 15 late calls, and five late links in `unwatched-wakes`. Side by side there, `7b8df9d9` and `db5546fa` each had three of five late. On cores of its own that trial held.
+
+**Not run:** every trial with every seed. A build with LTO, or the packaged wheel. NCCL itself, RDMA, a GPU and gNMI. More than one machine, or more than 78 ranks. A processor that really lacks AVX-512.
+An hour of congestion: this watched 385 s. The plugin's time to a verdict, and the agents' on uplinks. `drain` beside containers, and the new key files. The error that names a busy thread. A save on `SIGTERM`, with real processes.

@@ -21,6 +21,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [CK5: A healthy rank is fenced while it waits for a replacement](CK5-a-healthy-rank-is-fenced-while-it-waits-for-a-replacement.md). Open. No sum or outcome was wrong, and the job went on.
 - [CK6: Calls stall for seconds on a crowded machine](CK6-calls-stall-for-seconds-on-a-crowded-machine.md). Open. It was seen in one run. No sum or outcome was wrong, and the job went on.
 - [CK7: Agents were late for a steady loss in one run](CK7-agents-were-late-in-one-run.md). Open. It may be only the busy cores.
+- [CK10: One of the plugin's streams fails beside a link that drops large frames](CK10-a-plugin-stream-fails-beside-a-loss-of-large-frames.md). Open. The cause was not traced.
+- [CK12: The outside check of whole steps reports what no promise forbids](CK12-the-check-of-whole-steps-accuses-wrongly.md). Open. The check was not changed, so it can fail again in these ways.
 - [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
 - [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
@@ -64,6 +66,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+- [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md). Partly mended. By reading, the first way remains if every other host shares copies with over 16 hosts, since those name none.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
@@ -163,6 +166,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
 - [CK3: A rank that is fenced until a resync stops its other communicators, even with `retry_in_place`](CK3-a-lost-place-stops-other-communicators.md). By design. The manual did not say so, and the simulator's judge did not know.
+- [CK11: A caller that ignores what `acknowledge` says has different steps summed](CK11-an-acknowledged-commit-is-taken-for-a-failure.md). By design. It gives a wrong answer, and `7b8df9d9` does the same.
 - [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md). By design, for a step that had not ended. Any other is refused.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
 - [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md). By design. A printed step must be in `ignore`.
@@ -229,7 +233,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
-- [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md).
 - [CM1: A job that is paused in its commit destroys a later job's save](CM1-a-paused-commit-destroys-a-later-save.md).
 - [CM2: Two saves at once with one `Writer` leave a folder that cannot be loaded](CM2-two-saves-with-one-writer-are-mixed.md).
 - [CM3: A backup that is copied over the folder is passed over for a later save in memory](CM3-a-restored-backup-is-passed-over.md).
