@@ -1105,7 +1105,7 @@ Someone who wrote none of the code ran all 173 trials on a release build of `f40
 
 | What it found | Cause | Now |
 |---|---|---|
-| A save to memory had returned, and the next job loaded an older one | The launchers believed a paused one's old report ([CK9](bugs/CK9-a-first-save-to-memory-is-left-behind.md)) | Mended in `e4acaa3e`, but for a case that was found by reading |
+| A save to memory had returned, and the next job loaded an older one | The launchers believed a paused one's old report ([CK9](bugs/CK9-a-first-save-to-memory-is-left-behind.md)) | Mended in `e4acaa3e`. A case that its reader found was mended after this check, and ran only in virtual time |
 | 14 sums of two different steps | The check's caller ignored what `acknowledge` said ([CK11](bugs/CK11-an-acknowledged-commit-is-taken-for-a-failure.md)) | By design, and as at `7b8df9d9`. The guarantees now warn of it |
 | 2 sums of an unexpected size | The check's own mistake ([CK12](bugs/CK12-the-check-of-whole-steps-accuses-wrongly.md)). Both were right | Open |
 | One of the plugin's streams failed, with a rail to spare | Not traced ([CK10](bugs/CK10-a-plugin-stream-fails-beside-a-loss-of-large-frames.md)) | Open |

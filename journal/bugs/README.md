@@ -66,7 +66,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
-- [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md). Partly mended. By reading, the first way remains if every other host shares copies with over 16 hosts, since those name none.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
@@ -233,6 +232,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
+- [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md).
 - [CM1: A job that is paused in its commit destroys a later job's save](CM1-a-paused-commit-destroys-a-later-save.md).
 - [CM2: Two saves at once with one `Writer` leave a folder that cannot be loaded](CM2-two-saves-with-one-writer-are-mixed.md).
 - [CM3: A backup that is copied over the folder is passed over for a later save in memory](CM3-a-restored-backup-is-passed-over.md).

@@ -60,10 +60,13 @@ def goes_on_with_its_save_once_all_answer(network):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("spares", "leeway"), [(3, 0), (0, 3)])
 @pytest.mark.parametrize("fault", ["kill", "power", "pause"])
+@pytest.mark.parametrize("has_too_many_partners", [False, True])
 def test_a_launcher_that_has_not_heard_of_the_first_save_to_memory_is_waited_for(
-    spares, leeway, fault, seed
+    spares, leeway, fault, seed, has_too_many_partners, monkeypatch
 ):
     """CK9. Its ranks go on until their lease lapses."""
+    if has_too_many_partners:
+        monkeypatch.setattr("graywire.run.host._MOST_PARTNERS", 1)
     network = saving(6, spares, leeway, seed, is_on_disk=True)
     paused, neighbour = network.places()[1:3]
     strike(network, "pause", paused)

@@ -110,7 +110,7 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
         if calls[it]:
             known[it] = None if report.partners is None else list(report.partners)
     keepers = {it: [place, known.get(it)] for place, it in enumerate(plan.places)}
-    if any(known.values()):
+    if any(partners != [] for partners in known.values()):
         # A launcher that names no partner may have been paused since before the last save.
         keepers = _doubted(keepers)
     if any(it in (known.get(it) or ()) for it in plan.places):
