@@ -76,7 +76,7 @@ With Python's tests after Rust's timed ones, three runs from fresh clones then p
 | `d48c39c7` | 773 | A load on four cores |
 | `b0857437` | 707 | Next to nothing |
 
-In the last, building took 127 s, Rust's timed tests 121 and Python's 438. Five in a row have yet to be shown.
+In the last, building took 127 s, Rust's timed tests 121 and Python's 438. Six whole runs in a row later passed, over several commits: four up to `b3ef519f`, one more on it in 680 s, and `f401d804` in 820 s beside builds. Between the last two, a trial merge passed every test and failed three lints.
 
 ## The same tests
 

@@ -70,3 +70,19 @@ Lines are those of `crates/`, with inline tests and without files of tests. Time
 | Lines of `assemble` | 194 | 0 | -116 |
 
 Neither step made the code shorter. The move's lines are mostly the imports of new files, and the comments that public items must have.
+
+## After all the new paths
+
+These count `crates/` without files of tests, examples and benchmarks, so they differ a little from the table above.
+
+| | `7b8df9d9` | `4cad5035` |
+|---|--:|--:|
+| Lines | 97,025 | 109,770 |
+| Of those, `engine` and `datapath` | 20,555 | 22,046 |
+| `probe` | 5,001 | 6,303 |
+| `agent` | 4,606 | 6,003 |
+| Lines of `python/graywire` | 16,047 | 19,139 |
+| `GRAYWIRE_` names | 57 | 56 |
+| Timers | 206 | 228 |
+
+So the new paths did not pay for themselves in deleted code: there is 13% more Rust, and 22 more timers.

@@ -56,7 +56,7 @@ unnoticed, since the tests do not run that script. The target was kept:
 | **Both** | 9.70 | 5.4, 17 |
 
 The crates of the data path keep their level of optimisation. What one unit does to their speed is not known: four runs of each wheel by turns varied fourfold among themselves.
-It [outgrew the target again](bugs/PK1-the-wheel-outgrew-its-limit.md). At `fef99e94` it had 10.67 MB. More libraries of the tools compiled for size, with Deflate's level 9, gave 10.19, and Zopfli's Deflate (`advzip`, 45 s) gave 9.89 at `a4fab7e1`. At `4b7e8465` it has 10,029,670 bytes, so `scripts/package` refuses it again. The next saving is to leave the laboratory out of the wheel.
+It [outgrew the target again](bugs/PK1-the-wheel-outgrew-its-limit.md). At `fef99e94` it had 10.67 MB. More libraries of the tools compiled for size, with Deflate's level 9, gave 10.19, and Zopfli's Deflate (`advzip`, 45 s) gave 9.89 at `a4fab7e1`. At `4b7e8465` it has 10,029,670 bytes, which `scripts/package` refused again. The simulator compiled for size gave 9,940,778. With twelve more of the tools' libraries so, and newer code, `f401d804` has 9,985,243. That leaves 15 KB. The next saving is to leave the laboratory out of the wheel.
 
 ## Settings
 
