@@ -3,7 +3,7 @@
 ## The problem
 
 The aim is twice the better rival's speed, with 4 hosts of 3 cores and one rank each. [Workers](workers.md) and [trains](trains.md) reached 0.87, and a [first attempt](#the-first-attempt) a tie.
-A throw-away data path had reached 2.0 on another kind of machine. [performance.md](../docs/performance.md#one-rank-a-host) has today's figures, and [the third comparison](last-comparison.md) a later profile. The runs below gave 1.48 at 25 MiB, and 1.64 at 256 MiB.
+A throw-away data path had reached 2.0 on another kind of machine. [performance.md](../docs/performance.md) has today's figures, and [the third comparison](last-comparison.md) a later profile. The runs below gave 1.48 at 25 MiB, and 1.64 at 256 MiB.
 
 In the same runs `c8ec037e` took 62, 85 and 84 ms at 25 MiB, and 2.58, 3.15 and 3.19 processor seconds for each GB. Today's 1.88, 1.88 and 1.92 are 0.60 of that, by medians.
 Beside it at 1 Gbit/s, TCP kept 440, 429 and 429 Mbit/s, or 48%. Today it keeps 449, 463 and 516, or 50 to 55%. Nothing was aimed at that, and the [earlier loss](speed-and-its-costs.md) may have been noise.
