@@ -90,7 +90,7 @@ The host withheld a third of the cores during the second, so it does not say wha
 
 ### Beside the first version
 
-**The comparison is narrow.** `c566c78` ran only on loopback and on the emulated fabric. What was built is [8945850](baseline.md), which adds `graywire perf`, with `--release`.
+**The comparison is narrow.** `c566c78` ran only on loopback and on the emulated fabric. It has a PyTorch backend, which was not raced. What was built is [8945850](baseline.md), which adds `graywire perf`, with `--release`.
 
 | `graywire perf all-reduce --sum exact`, ms | `f401d804` | The first version |
 |---|---|---|
