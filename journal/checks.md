@@ -1167,3 +1167,23 @@ Before the freeze, 68 runs on busy cores found no wrong result, loss or hang. Th
 
 **Not run:** every trial with every seed. A build with LTO, or the packaged wheel. NCCL itself, RDMA, a GPU and gNMI. More than one machine, or more than 78 ranks. A processor that really lacks AVX-512.
 An hour of congestion: this watched 385 s. The plugin's time to a verdict, and the agents' on uplinks. `drain` beside containers, and the new key files. The error that names a busy thread. A save on `SIGTERM`, with real processes.
+
+## The other last checks
+
+The Rust is that of `f401d804` in all of these. The cores were shared.
+
+| Check | Result |
+|---|---|
+| The 210 scripts of earlier bugs, on `f401d804` | 209 held. J15 could not run, twice: no kill fell within a commit. Eight scripts and two rigs first took the changelog's upgrade steps, which are `latest=`, `ignore=` and `NCCL_PROTO=^LL128`. ST18 needs no key in the environment, and was run again without one |
+| Six families of campaigns, 2,300 new seeds from 730,000 | No promise of safety was broken. 24 seeds missed the 200 ms. Of the 650 in direct mode, five left a healthy link and one named the wrong rank |
+| `scripts/planted-bugs`, on `e4acaa3e` | All 28 were caught. `barrier-votes-at-once` first ran no seed, since its patch lacked an empty line. With that, seed 395 caught it |
+| `scripts/package`, on `e4acaa3e` | 9,985,466 bytes, and its demo passed |
+| `scripts/test-frameworks`, with that wheel | 22 of 25 passed. The three on Slurm timed out beside a whole CI, and passed when run again on a quieter machine. All 25 had passed on the code of `b3ef519f` |
+| `scripts/test-versions 2.8:3.10`, likewise | **It fails,** with 1,669 passes. Two tests give `--shutdown-timeout`, which that torchrun lacks. The two files that run the real NCCL import `typing.Self`, which that Python lacks |
+| `scripts/test-versions newest:3.13` | **It fails,** and was stopped just before its end: 1,696 passed, and 50 met [refusals by `train`](bugs/PV1-train-refuses-a-cache-on-python-3-13.md). The log also has ranks that aborted in `test_a_launcher_that_is_left_alone_or_told_to_end_leaves_nothing`, which did not fail. They were not traced |
+| `7b8df9d9`'s own tests of its manual, examples, loops, recipes and snapshots | 78 passed on the new build. Its `test_bounds.py` imports a private name that has moved |
+
+PyTorch 2.11, 2.14 and 2.15 were not run, and no GPU could be had.
+
+**Hosts alone are no later than before.** The [107 of 300](beside-the-release.md) are at the rig's default of 40 Mbit/s, and [the earlier 312 of 324](payload-pays-for-probes.md#figures) were at 400.
+In turn at 40, with four rigs on 16 cores, `e4acaa3e` left 21 and 21 of 32 in time, and `b3ef519f` 16 and 15.

@@ -35,6 +35,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
 - [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
+- [PV1: On Python 3.13, `train` refuses steps that reach a bounded `lru_cache`](PV1-train-refuses-a-cache-on-python-3-13.md).
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
