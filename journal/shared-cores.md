@@ -70,7 +70,7 @@ To end the turn once shares have been dealt gained nothing, and is not in the pr
 
 **What it may cost.** A core where none of the job's threads was seen may have another program on it. On another machine, which was busy, an earlier form took 21 to 23 ms against 18.6. The kernel can still move the worker back.
 A step of `ddp-llama` on 2 x 4 with two cores a rank took 0.89 of Gloo's time with these changes and 0.93 without, in three turns of one launch. Its other threads used 29% of a core against 25%.
-A step of 512 MiB in uneven buckets took 596 and 672 ms with them, and 555 and 651 without. Two calls of each decide nothing, and it was not run again.
+A step of 512 MiB in uneven buckets took 596 and 672 ms with them, and 555 and 651 without. Two calls of each decide nothing. On the busy machine, ten steps of 256 MiB on 2 x 4 took 212 to 298 ms with them and 205 to 483 without. The medians were 248 and 248, processor time was 8% higher, and a worker moved 52 times a step.
 
 ## The rows
 

@@ -15,3 +15,4 @@ Each answer also says how long the worker has worked. If nothing else explains t
 
 **Test.** `lab/sim/tests/large.rs`, `a_stuck_worker_is_not_put_down_to_the_network`. In `crates/engine/tests/job/workers.rs`, `the_rank_whose_worker_is_stuck_is_named`
 and `a_thread_that_never_waits_is_blamed_before_the_network`.
+No real job has given the new cause. Two that summed values of every exponent past their deadlines ran on a crowded machine, and named its want of cores.
