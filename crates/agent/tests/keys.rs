@@ -25,8 +25,8 @@ fn comments_and_the_ends_of_lines_are_no_part_of_it() {
     let derive = |it: &str| blake3::derive_key("graywire agent key, version 1", it.as_bytes());
     let noted = format!("\u{feff}# The agents' key\r\n\r\n{SECRET}\r\n  # Changed in May\r\n");
     assert_eq!(key_of(noted).unwrap(), derive(SECRET)[..16]);
-    // As `openssl rand -base64 64` prints it, and as a password may begin.
-    for secret in [format!("{SECRET}\n{SECRET}"), format!("#{SECRET} #1")] {
+    // As `openssl rand -base64 64` prints it, and as a password may be.
+    for secret in [format!("{SECRET}\n{SECRET}"), format!("{SECRET}#1")] {
         for end in ["\n", "\r\n", " \r"] {
             let saved = format!("{secret}\n").replace('\n', end);
             assert_eq!(key_of(saved).unwrap(), derive(&secret)[..16]);
@@ -34,6 +34,26 @@ fn comments_and_the_ends_of_lines_are_no_part_of_it() {
     }
     let error = key_of(format!("# The agents' key\n#{SECRET}\n")).unwrap_err();
     assert!(error.to_string().contains("every line is a comment"), "{error}");
+}
+
+#[test]
+fn no_comment_ever_becomes_part_of_the_secret() {
+    let mut random = fastrand::Rng::with_seed(11);
+    for _ in 0..300 {
+        let mut comment = || {
+            let space = random.choice([" ", "\t", "\u{a0}", "  "]).unwrap();
+            let words =
+                ["Graywire's key for agents", " Graywire agent key", "#", "a#b # c", SECRET];
+            (space, format!("#{}", random.choice(words).unwrap()))
+        };
+        let [(indent, heading), (space, remark)] = [comment(), comment()];
+        let key = key_of(format!("{indent}{heading}\n{SECRET}{space}{remark}\n"));
+        assert_eq!(key.unwrap(), key_of(SECRET).unwrap(), "{space:?} {remark}");
+        for only in [heading.clone(), format!("{indent}{heading}\r\n\n")] {
+            let error = key_of(only).unwrap_err();
+            assert!(error.to_string().contains("every line is a comment"), "{error}");
+        }
+    }
 }
 
 #[test]

@@ -27,16 +27,24 @@ pub fn read_text(path: &Path) -> Result<String, String> {
 }
 
 /// The secret in a file: its lines, less the space around each, empty ones and comments. A comment
-/// is a whole line that begins with `#`, unless it is the only line: a secret may begin so too.
+/// runs from a `#` at the start of a line, or after white space, to the end of that line.
 pub fn read_secret(path: &Path) -> Result<String, String> {
     let text = read_text(path)?;
-    let lines = text.split(['\n', '\r']).map(str::trim_ascii).filter(|it| !it.is_empty());
-    let (comments, rest): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with('#'));
-    match (comments.len(), rest.is_empty()) {
-        (2.., true) => Err(format!("{}: every line is a comment", path.display())),
-        (_, true) => Ok(comments.concat()),
-        (_, false) => Ok(rest.join("\n")),
+    let lines = text.split(['\n', '\r']).map(|it| before_comment(it).trim_ascii());
+    let secret = Vec::from_iter(lines.filter(|it| !it.trim().is_empty())).join("\n");
+    match (secret.is_empty(), text.contains('#')) {
+        (true, true) => Err(format!(
+            "{}: every line is a comment; add a secret, which must not begin with #",
+            path.display()
+        )),
+        _ => Ok(secret),
     }
+}
+
+fn before_comment(line: &str) -> &str {
+    let mut heads = line.match_indices('#').map(|(at, _)| &line[..at]);
+    let head = heads.find(|it| it.chars().next_back().is_none_or(char::is_whitespace));
+    head.map_or(line, str::trim_end)
 }
 
 /// Gives `take` each row but the `header`, which is optional, and comments and empty rows.
