@@ -41,6 +41,8 @@ thread_local! {
 /// It takes the place of any watcher that the frame had.
 #[pyfunction]
 pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
+    // A poll may come in a frame that cannot import, such as that of a named tuple's constructor.
+    instruction_names(frame.py())?;
     let old = WATCHES.with_borrow_mut(|watches| {
         let old = watches.pop_if(|(it, _)| it.is(&frame));
         watches.push((frame.clone().unbind(), watcher));
@@ -147,12 +149,16 @@ fn is_on_stack(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
     Ok(it.is(frame))
 }
 
-fn has_returned(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+fn instruction_names(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
     static NAMES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    NAMES.import(py, "opcode", "opname")
+}
+
+fn has_returned(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
     let py = frame.py();
     let code = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_code"))?;
     let last: usize = frame.getattr(intern!(py, "f_lasti"))?.extract()?;
     let instruction = code.cast::<PyBytes>()?.as_bytes()[last];
-    let name = NAMES.import(py, "opcode", "opname")?.get_item(instruction)?;
+    let name = instruction_names(py)?.get_item(instruction)?;
     Ok(matches!(name.extract()?, "RETURN_VALUE" | "RETURN_CONST"))
 }
