@@ -179,7 +179,7 @@ impl SharedHeap {
         Some(Box::new(HeapBlock { heap, range: offset..offset + bytes, size }))
     }
 
-    /// Frees no block from now on, nor do its siblings.
+    /// Frees no block from now on, nor do its siblings, and no bucket changes its own.
     /// Neighbours may still be reading what a rank had lent them when it stopped.
     pub fn retire(&self) {
         self.0.space.is_retired.store(true, SeqCst);

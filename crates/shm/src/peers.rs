@@ -331,6 +331,13 @@ impl Peers {
     }
 }
 
+/// Its loans go with it, whether or not they have come back.
+impl Drop for Peers {
+    fn drop(&mut self) {
+        self.heap.retire();
+    }
+}
+
 impl Neighbour {
     fn lend(&mut self, heap: &SharedHeap, message: Packet) {
         if !self.unlent.is_empty() || !self.try_lend(heap, &message) {

@@ -152,7 +152,10 @@ impl Block {
 
     /// The heap keeps a freed block's pages for a while, which spares a bucket of every step its page
     /// faults. But DDP's first bucket holds all its gradients, and no other is ever so long.
-    pub fn discard_unless_recurring(&mut self) {
+    ///
+    /// # Safety
+    /// Nothing may read it.
+    pub unsafe fn discard_unless_recurring(&self) {
         let Extent { heap, range, .. } = &self.extent;
         let mut lengths = self.stock.freed_lengths.lock();
         if self.is_inherited() || lengths.contains(&range.len()) {
@@ -161,7 +164,7 @@ impl Block {
         lengths.truncate(MOST_RECURRING - 1);
         lengths.push_front(range.len());
         drop(lengths);
-        // SAFETY: the block is borrowed mutably, so it has no readers, and no child has it.
+        // SAFETY: no child has it, and the caller vouches for the rest.
         unsafe { heap.mapping().discard(range) };
     }
 }

@@ -1,5 +1,7 @@
 //! A bucket's address, and the block that is behind it now.
 
+use std::sync::atomic::Ordering::Acquire;
+use std::sync::atomic::fence;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -23,8 +25,15 @@ pub struct Backing {
 }
 
 impl Backing {
+    /// Whether a neighbour may still read the block, which a vote of this rank's may rest on. Nothing
+    /// writes or discards a block without asking this.
+    ///
+    /// A rank that stops forgets its loans, so all the blocks of a retired heap count as lent for good.
     pub fn has_readers(&self) -> bool {
-        Arc::strong_count(&self.block) > 1
+        let is_lent = Arc::strong_count(&self.block) > 1;
+        // The heap is retired before the loans are dropped.
+        fence(Acquire);
+        is_lent || self.block.heap().is_retired()
     }
 
     pub fn detach(&mut self, place: &Mapping) -> std::io::Result<()> {
@@ -39,6 +48,10 @@ impl Backing {
 impl Drop for Pages {
     fn drop(&mut self) {
         // With a reader left, the block's last holder may be the engine's thread, which has no time for this.
-        Arc::get_mut(&mut self.backing.get_mut().block).map(Block::discard_unless_recurring);
+        let backing = self.backing.get_mut();
+        if !backing.has_readers() {
+            // SAFETY: it has no readers, and only this bucket could lend it.
+            unsafe { backing.block.discard_unless_recurring() };
+        }
     }
 }

@@ -58,6 +58,21 @@ fn a_reader_outlives_the_bucket() {
     assert!(reader == vec![1; BYTES] && heap.mapping().offset_of(&reader).is_some());
 }
 
+/// A rank that stops drops its loans, and its neighbours read on.
+#[test]
+fn nothing_changes_a_block_that_was_lent_when_its_rank_stopped() {
+    let _no_fork = FORKING.lock();
+    let (heap, buckets, mut bucket) = filled(1);
+    let (offset, call) = (offset_of(&heap, &buckets, &bucket), buckets.lend(&bucket).unwrap());
+    drop(crate::peers::Peers::new(0, 0, heap.clone()));
+    call.withdraw();
+    bucket.fill(2);
+    assert!(buckets.lend(&bucket).is_none());
+    drop(bucket);
+    // SAFETY: nothing is left that could write it.
+    assert!(unsafe { heap.mapping().read(&(offset..offset + BYTES)) } == vec![1; BYTES]);
+}
+
 #[test]
 fn a_lone_rank_has_no_buckets() {
     let heap = SharedHeap::create(1).unwrap().0;
