@@ -83,7 +83,7 @@ class _Quorum(GraywireProcessGroup):
     def end_calls(self) -> None:
         """No call touches a tensor once this returns."""
         self.group.stream.abort()
-        self.group.end_messages()
+        self.group.stream.end_messages()
 
     def abort(self) -> None:
         """The next quorum need not wait for the close."""

@@ -65,6 +65,10 @@ impl Returns {
         self.lent.iter().any(|it| it.group == group)
     }
 
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.lent.iter().map(|it| it.ticket)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lent.is_empty()
     }

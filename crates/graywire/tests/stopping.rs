@@ -24,6 +24,8 @@ fn a_breakdown_leaves_no_result_behind_an_error() {
     });
 }
 
+const SLOW_MESSAGE_BYTES: usize = 4 << 20;
+
 /// Buffers whose result takes many seconds to copy out, unless it is copied in one go.
 struct Slow {
     input: Vec<u8>,
@@ -57,6 +59,28 @@ fn a_close_leaves_no_half_of_a_result() {
         world.close().unwrap();
         handle.wait().unwrap();
         assert!(handle.take_buffers().unwrap().output().iter().all(|&byte| byte == 1));
+    });
+}
+
+/// A receive whose message takes many turns to copy out.
+fn receive_slowly(world: &Communicator, bytes: usize) -> graywire::Handle {
+    let (has_begun, begun) = mpsc::channel();
+    let buffers = Box::new(Slow { input: Vec::new(), output: vec![0; bytes], has_begun });
+    let handle = world.submit(Request::Receive { from: Some(0), tag: 0, buffers });
+    world.send(&vec![1_u8; bytes], 0, 0).unwrap();
+    begun.recv().unwrap();
+    handle
+}
+
+#[test]
+fn a_resync_or_an_abandon_returns_only_once_a_message_is_in_its_buffer() {
+    Job::of(&[1]).run(|world| {
+        let ends: [fn(&Communicator); 2] = [|it| _ = it.resync_at(0).unwrap(), |it| it.abandon()];
+        for end in ends {
+            let handle = receive_slowly(&world, SLOW_MESSAGE_BYTES);
+            end(&world);
+            assert!(handle.take_buffers().unwrap().output().iter().all(|&byte| byte == 1));
+        }
     });
 }
 

@@ -32,6 +32,7 @@ from graywire.torch._hooks import order_hooks_calls
 from graywire.torch._ownership import Subgroup, owner_of
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._reconfigure import ReconfigurableGroup
+from graywire.torch._stream import Stream
 from graywire.torch._synchronize import cover_synchronize, note_given_up
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
@@ -46,8 +47,8 @@ _groups: list[Group] = []
 _separate: list[Group] = []
 #: Meanwhile, the variables that take the place of this process's own.
 _terms: ContextVar[Mapping[str, str] | None] = ContextVar("separate job", default=None)
-#: The communicators of destroyed groups whose messages may be open, each with when those time out.
-_destroyed: list[tuple[graywire.Communicator, float]] = []
+#: The streams of destroyed groups whose messages may be open, each with when those time out.
+_destroyed: list[tuple[Stream, float]] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
 _meeting_place: dist.Store | None = None
 #: Whether the present start is :func:`init_process_group`'s, which can make its store anew.
@@ -160,24 +161,40 @@ def recover(step: int | None = None) -> None:
         for group in _groups:
             group.communicator._native.require_resync()
             group.communicator._native.abandon()
+        _hand_back()
         raise
 
 
 def _rejoin(step: int | None) -> None:
     rest, communicators = end_calls(), [group.communicator for group in _live()]
-    with _waiting():
-        if _groups[0].is_default:
-            beside = [it.communicator for it in _groups if it not in _groups[0]._family]
-            recover_all(communicators, beside, step, rest)
-        else:
-            recover_each(communicators, step, rest)
+    try:
+        with _waiting():
+            if _groups[0].is_default:
+                beside = [it.communicator for it in _groups if it not in _groups[0]._family]
+                recover_all(communicators, beside, step, rest)
+            else:
+                recover_each(communicators, step, rest)
+    finally:
+        # The resyncs have ended the receives that were posted.
+        _hand_back()
+
+
+def _hand_back() -> None:
+    for group in _live():
+        group.stream.hand_back()
+
+
+def _end_destroyed() -> None:
+    """Ends the messages that have outlasted their groups."""
+    _live()
+    while _destroyed:
+        _destroyed.pop()[0].end_messages()
 
 
 def end_calls() -> timedelta:
     """Leaves nothing that could call in the place of a retry. Returns the rest of the join timeout."""
     groups = list(_live())
-    while _destroyed:
-        _destroyed.pop()[0]._native.limit_all(timedelta())
+    _end_destroyed()
     if has_failed():
         abandon()
     for group in groups:
@@ -210,9 +227,13 @@ def meet() -> None:
 
 
 def abandon() -> None:
-    """Ends the calls of every group, so that all the ranks come to :func:`recover`."""
+    """Ends the calls of every group, so that all the ranks come to :func:`recover`.
+
+    Nothing reads or writes their tensors once it has returned.
+    """
     for group in _live():
         _abandon(group)
+    _end_destroyed()
 
 
 def _abandon(group: Group) -> None:
@@ -235,7 +256,7 @@ def _live() -> list[Group]:
     """The groups that have not been destroyed: the default group, and then the rest by age."""
     now = time.monotonic()
     _destroyed[:] = [it for it in _destroyed if it[1] > now] + [
-        (it.communicator, it.messages_end_at) for it in _groups if it.messages_end_at > now
+        (it.stream, it.messages_end_at) for it in _groups if it.messages_end_at > now
     ]
     _groups[:] = sorted((it for it in _groups if not it.closed), key=lambda it: not it.is_default)
     return _groups

@@ -165,6 +165,10 @@ class Operation:
         """Whether the engine has done with a call that has started. It does not wait."""
         return self.handle._native.wait(_NO_TIME)
 
+    def is_ending(self) -> bool:
+        """Whether it can be finished without any other rank."""
+        return self.is_abandoned or (self.has_started and self.has_ended())
+
     def is_known_to_have_failed(self) -> bool:
         return self.has_ended() and self.has_failed()
 

@@ -24,7 +24,7 @@ _FINISHED = torch._C._distributed_c10d.FakeWork() if torch_version() >= (2, 16) 
 class PlainOperation(_native.PlainCall, Operation):
     """It has started by the time that anything else sees it."""
 
-    has_started = True
+    has_started, is_abandoned = True, False
     source = target = gpu = _previous = _rival = _copy_error = None
     due = NEVER
 

@@ -11,8 +11,10 @@ copies the input, while the caller runs ahead and earlier calls are being exchan
 import contextlib
 import functools
 import time
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from datetime import timedelta
 from typing import Any, TypeVar
 
 from graywire import Communicator
@@ -35,8 +37,12 @@ _TENDING_S = 0.05
 class Stream:
     """Once a call is known to have finished, so have all that were made before it."""
 
-    def __init__(self, communicator: Communicator) -> None:
+    def __init__(self, communicator: Communicator, beside: "Stream | None" = None) -> None:
+        """A message's stream is made ``beside`` that of its group's collectives."""
         self._communicator = communicator
+        #: The communicator's streams. One that has a copy to make is held by the thread that makes it.
+        self._streams: set[weakref.ref[Stream]] = beside._streams if beside else set()
+        self._streams.add(weakref.ref(self, self._streams.discard))
         self._unfinished: Queue[Operation] = Queue()
         #: The latest call whose deadline did not begin as it was made.
         self._untimed: Operation | None = None
@@ -89,7 +95,11 @@ class Stream:
     def run_bare(self, call: PlainCall, *, blocking: bool, is_recorded: bool) -> bool:
         """The same for a plain call. It says no, and does nothing, if the call has to be held back."""
         tend = self._tend if is_recorded else None
-        return await_calls(self._unfinished.run, call, blocking, tend)
+        try:
+            return await_calls(self._unfinished.run, call, blocking, tend)
+        except BaseException:
+            self.hand_back()
+            raise
 
     def wait_bare(self, operations: Sequence[Any]) -> bool:
         """Waits for the one plain call in ``operations``, and says whether it has succeeded."""
@@ -129,15 +139,35 @@ class Stream:
         await_calls(self._finish, operations, NEVER, raises=False)
 
     def abandon(self) -> None:
-        """Ends the communicator's calls, those that are waiting for the GPU included."""
+        """Ends the communicator's calls, those that are held back or wait for the GPU included."""
         self._communicator.abandon()
         self._release()
+        self.hand_back()
+
+    def hand_back(self) -> None:
+        """Waits until no thread touches the tensors of the communicator's calls that have ended.
+
+        The engine knows nothing of copies, so whatever has it end calls must call this next. A call
+        that has been abandoned before its start counts as ended.
+        """
+        # A forked child may find the locks held.
+        for stream in () if self._communicator._native.is_inherited else self._all_streams():
+            calls = stream._unfinished.all()
+            while calls and not calls[-1].is_ending():
+                calls.pop()
+            stream.see_through(calls)
+
+    def end_messages(self) -> None:
+        """Ends the communicator's sends and receives, and waits for their tensors to be free."""
+        self._communicator._native.limit_all(timedelta())
+        for stream in self._all_streams():
+            if isinstance(stream, MessageStream):
+                stream.drain()
 
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
         if self._unstarted_sends() or not self.wait(self._unfinished.all(), 0):
             self.abandon()
-            self.drain()
 
     def drain(self) -> None:
         """Waits for every call that has been made, and raises none of their errors."""
@@ -160,9 +190,13 @@ class Stream:
         for send in () if self._communicator._native.is_inherited else sends:
             self._guard(send.start, [send])
 
+    def _all_streams(self) -> list["Stream"]:
+        return [stream for held in self._streams.copy() if (stream := held())]
+
     def _release(self) -> None:
-        for operation in [*self._unfinished.all(), *self._unstarted_sends()]:
-            operation.is_abandoned = True
+        for stream in self._all_streams():
+            for operation in [*stream._unfinished.all(), *stream._unstarted_sends()]:
+                operation.is_abandoned = True
 
     def _time(self, operation: Operation) -> None:
         """A deadline runs from the call, unless the call must wait for an earlier one to end."""
@@ -229,6 +263,7 @@ class Stream:
         for operation in operations:
             operation.is_abandoned = True
             operation.finish_or_fail()
+        self.hand_back()
 
 
 def have_finished(operations: Sequence[Operation]) -> bool:

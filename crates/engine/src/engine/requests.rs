@@ -323,6 +323,14 @@ impl Engine {
         delivery
     }
 
+    /// The requests that have their outcomes, and whose completions have yet to be taken. Each
+    /// completes without any other rank's help.
+    pub fn ending(&self) -> impl Iterator<Item = Ticket> {
+        let copying = self.groups.active.values().flat_map(|it| it.copying_out());
+        let completed = self.effects.completions.iter().map(|it| it.ticket);
+        copying.chain(self.effects.returns.tickets()).chain(completed)
+    }
+
     /// Whether a result or a message is only partly in its caller's buffer, or a job still touches
     /// the buffers of a request that is about to end.
     pub fn is_copying_out(&self, group: GroupId) -> bool {

@@ -68,6 +68,10 @@ impl CopyOut {
         self.queue.is_empty()
     }
 
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.queue.iter().map(|it| it.ticket)
+    }
+
     /// Has about `bytes` copied, and ends the calls of which nothing is then left to take. `usize::MAX` is all, now.
     pub fn work(&mut self, mut bytes: usize, group: GroupId, effects: &mut Effects) {
         if std::mem::take(&mut self.is_postponed) && bytes < usize::MAX {

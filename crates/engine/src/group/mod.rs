@@ -340,6 +340,11 @@ impl Group {
         !self.copy_out.is_empty() || self.point_to_point.is_copying_out()
     }
 
+    /// The requests that [are](Self::is_copying_out).
+    pub fn copying_out(&self) -> impl Iterator<Item = crate::Ticket> {
+        self.copy_out.tickets().chain(self.point_to_point.copying_out())
+    }
+
     pub fn has_sent_all(&self) -> bool {
         self.point_to_point.has_sent_all()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_engine::{Delivery, Engine, GroupId};
+use graywire_engine::{Delivery, GroupId};
 use graywire_wire::Time;
 
 use super::core::Core;
@@ -50,19 +50,25 @@ impl Driver {
         }
     }
 
-    /// See [`Engine::abandon`].
+    /// See [`Engine::abandon`](graywire_engine::Engine::abandon). The requests have all ended when it returns.
     pub fn abandon(&self, group: GroupId) {
         // A result that is being copied out has to be finished first, and ordinary turns do that.
-        let attempt = |engine: &mut Engine, now| {
-            (!engine.is_copying_out(group)).then(|| engine.abandon(now, group))
+        let attempt = |core: &mut Core| {
+            core.read_inbox(&self.inbox);
+            (!core.engine().is_copying_out(group)).then(|| {
+                core.engine().abandon(now(), group);
+                let (slot, promise) = self.completions.promise();
+                core.follow_ending(&promise);
+                slot
+            })
         };
         // A stopped engine has no unfinished calls.
-        while self.command(attempt) == Ok(None) {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        // A worker may be in the middle of reading one piece.
-        while self.inspect(|engine| engine.is_copying_out(group)) == Ok(true) {
-            std::thread::sleep(Duration::from_micros(100));
+        while let Ok(ended) = self.with_core(attempt) {
+            self.inbox.post(DriverInput::Nudge);
+            match ended {
+                Some(slot) => return drop(self.wait(&slot, Time::NEVER)),
+                None => std::thread::sleep(POLL_PERIOD),
+            }
         }
     }
 

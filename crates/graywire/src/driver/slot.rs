@@ -3,6 +3,10 @@
 //! A request ends when its [`Promise`] is dropped, and the buffers that the engine holds keep the
 //! promise alive. So however the engine ends, by panic included, every waiter is woken, and none
 //! while the engine can still touch its memory.
+//!
+//! Whatever ends other requests, as a join, an abandon or a stop does, has a promise that
+//! [follows](Promise::follow) theirs. So when it returns, their memory is the caller's again. See
+//! `journal/one-owner.md`.
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -56,6 +60,8 @@ pub struct Promise {
     slot: Option<Arc<CompletionSlot>>,
     result: OnceLock<Result<Done, Error>>,
     completions: Arc<Completions>,
+    /// The promises that end no sooner than this one.
+    followers: Mutex<Vec<Arc<Promise>>>,
 }
 
 /// The caller's buffers while the engine has them.
@@ -165,6 +171,11 @@ impl Promise {
         self.slot.as_deref().is_some_and(|own| std::ptr::eq(own, slot))
     }
 
+    /// Keeps this promise from ending until the `others` have. None of them may follow it in turn.
+    pub fn follow<'a>(self: &Arc<Self>, others: impl Iterator<Item = &'a Arc<Promise>>) {
+        others.for_each(|it| it.followers.lock().push(self.clone()));
+    }
+
     /// Sets the result that the request will end with.
     pub fn set_result(&self, result: Result<Done, Error>) {
         let _ = self.result.set(result);
@@ -246,18 +257,21 @@ impl Completions {
         Ok(Self { why_closed: OnceLock::new(), last_delivery: OnceLock::new(), deferred_calls })
     }
 
+    /// Makes two ends that belong to no request yet.
+    pub fn promise(self: &Arc<Self>) -> (Arc<CompletionSlot>, Arc<Promise>) {
+        let (slot, result, followers) = <(Arc<CompletionSlot>, _, _)>::default();
+        let promise =
+            Promise { slot: Some(slot.clone()), result, completions: self.clone(), followers };
+        (slot, Arc::new(promise))
+    }
+
     /// Makes the two ends of a request, and the request as the engine must be given it.
     pub fn accept(
         self: &Arc<Self>,
         mut request: Request,
         buckets: &Buckets,
     ) -> (Arc<CompletionSlot>, Arc<Promise>, Request) {
-        let slot = Arc::<CompletionSlot>::default();
-        let promise = Arc::new(Promise {
-            slot: Some(slot.clone()),
-            result: OnceLock::new(),
-            completions: self.clone(),
-        });
+        let (slot, promise) = self.promise();
         if let Some(buffers) = request.buffers_mut() {
             let (lent_input, promise) = (buckets.lend(buffers.input()), promise.clone());
             *buffers = Box::new(LentBuffers { buffers: Some(take(buffers)), lent_input, promise });

@@ -44,7 +44,7 @@ use crate::compute::Finished;
 use crate::effects::Effects;
 use crate::message::StreamMessage;
 use crate::probes::Probe;
-use crate::{Cause, Error, GroupId, StreamEnd};
+use crate::{Cause, Error, GroupId, StreamEnd, Ticket};
 
 pub(super) struct PointToPoint {
     outbox: Outbox,
@@ -136,6 +136,10 @@ impl PointToPoint {
 
     pub fn is_copying_out(&self) -> bool {
         !self.mailbox.copy_out.is_empty()
+    }
+
+    pub fn copying_out(&self) -> impl Iterator<Item = Ticket> {
+        self.mailbox.copy_out.tickets()
     }
 
     pub fn copy_to_callers(&mut self, bytes: usize, group: GroupId, effects: &mut Effects) {
