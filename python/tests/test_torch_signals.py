@@ -56,7 +56,14 @@ def in_a_mode(tensor):
     return lambda: dist.all_reduce(tensor)
 
 
+def beside_ddp(tensor):
+    torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 4))
+    return lambda: dist.all_reduce(tensor)
+
+
 CALLS = {
+    "beside DDP": beside_ddp,
+    "vote": lambda _: lambda: graywire.torch.commit_step(graywire.torch.communicator(), 0),
     "async": lambda tensor: lambda: dist.all_reduce(tensor.t(), async_op=True),
     "two calls": lambda _: lambda: dist.all_gather_object([None], 1),
     "deprecated": lambda tensor: lambda: dist.all_reduce_coalesced([tensor]),

@@ -107,24 +107,20 @@ fn role_of(frame: &Bound<'_, PyAny>) -> PyResult<Role> {
     let globals = frame.getattr(intern!(py, "f_globals"))?;
     let name = globals.cast::<PyDict>()?.get_item(intern!(py, "__name__"))?;
     let name = name.as_ref().and_then(|it| it.cast::<PyString>().ok()?.to_str().ok());
-    Ok(match name.unwrap_or_default() {
-        "torch.distributed.distributed_c10d"
-        | "torch.distributed.c10d_logger"
-        | "torch.distributed._functional_collectives" => Role::Entry,
-        "graywire.torch._stream"
-        | "graywire.torch._collectives"
-        | "graywire.torch._group"
-        | "graywire.torch._process_group"
-        | "graywire.torch._completer"
-        | "graywire._communicator"
-        | "graywire._calls"
-        | "graywire._unwinding"
-        | "torch._ops"
-        | "torch.overrides"
-        | "torch.utils._device" => Role::Between,
+    let name = name.unwrap_or_default();
+    Ok(match (name.rsplit_once('.').unwrap_or_default().0, name) {
+        // The packages below these are programs, such as `train`, which make calls as a user does.
+        ("graywire" | "graywire.torch", _) => Role::Between,
+        (
+            _,
+            "torch.distributed.distributed_c10d"
+            | "torch.distributed.c10d_logger"
+            | "torch.distributed._functional_collectives",
+        ) => Role::Entry,
+        (_, "torch._ops" | "torch.overrides" | "torch.utils._device") => Role::Between,
         // Those of `@deprecated`.
-        "typing_extensions" | "warnings" | "_py_warnings" => Role::Between,
-        name if name.starts_with("torch.") => Role::Torch,
+        (_, "typing_extensions" | "warnings" | "_py_warnings") => Role::Between,
+        _ if name.starts_with("torch.") => Role::Torch,
         _ => Role::Foreign,
     })
 }
