@@ -59,6 +59,7 @@ class Communicator:
     calls: int
     fenced_calls: list[tuple[int, int, bool | None]]
     join_timeout: timedelta
+    deadline: timedelta
     def __init__(
         self,
         variables: dict[str, str],

@@ -18,6 +18,7 @@ class Gpu:
     """A stream that is done at the time `done_at`, and a process group whose state is `error`."""
 
     done_at, error = 0.0, ErrorType.SUCCESS
+    _device_types = (torch.device("cuda"),)
 
     def __init__(self):
         event = SimpleNamespace(query=lambda: time.monotonic() >= self.done_at)
@@ -26,7 +27,7 @@ class Gpu:
         dist.distributed_c10d._world.pg_map[self] = None
 
     def _get_backend(self, device):
-        return SimpleNamespace(get_error=lambda: self.error)
+        return SimpleNamespace(get_error=lambda: self.error, name=lambda: "nccl")
 
 
 def test_one_ranks_trouble_of_any_kind_is_every_ranks_answer(job):
@@ -50,6 +51,45 @@ def test_one_ranks_trouble_of_any_kind_is_every_ranks_answer(job):
         return answers
 
     assert job.run(main) == [[True, False, False, False, False, True]] * 4
+
+
+def test_a_rank_in_doubt_says_no(job):
+    def refuse():
+        raise RuntimeError("this backend does not support getError")
+
+    def main():
+        comm, gpu, answers = graywire.init(), Gpu(), []
+        sound = gpu._get_backend(None)
+        failed = SimpleNamespace(get_error=lambda: ErrorType.TIMEOUT, name=sound.name)
+        for backend in (
+            SimpleNamespace(name=sound.name),
+            SimpleNamespace(name=sound.name, get_error=refuse),
+            SimpleNamespace(**vars(sound), wrapped_pg=failed),
+            SimpleNamespace(name=sound.name, get_error=refuse, wrapped_pg=sound),
+            SimpleNamespace(name=lambda: "gloo", get_error=refuse),
+        ):
+            gpu._get_backend = lambda _, it=backend: it if comm.rank == 2 else sound
+            answers.append(commit_step(comm, len(answers)))
+
+        def abort():
+            return comm.rank != 2 or dist.distributed_c10d._world.pg_map.pop(gpu) is None
+
+        torch.cuda.current_stream().record_event().query = abort
+        return [*answers, commit_step(comm, len(answers))]
+
+    assert job.run(main) == [[False, False, False, True, True, False]] * 4
+
+
+def test_a_dead_rank_says_no_to_every_later_step(job):
+    def main():
+        comm = graywire.init()
+        if comm.rank == 3:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return [commit_step(comm, step) for step in range(3)]
+
+    job.variables |= {"GRAYWIRE_DEADLINE": "3", "GRAYWIRE_JOIN_TIMEOUT": "600"}
+    job.start(main)
+    assert job.results(0, 1, 2) == [[False] * 3] * 3
 
 
 def test_a_rank_that_dies_says_no(job):

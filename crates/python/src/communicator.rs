@@ -95,6 +95,11 @@ impl Communicator {
     }
 
     #[getter]
+    fn deadline(&self) -> Duration {
+        self.0.settings().deadline
+    }
+
+    #[getter]
     fn is_inherited(&self) -> bool {
         self.0.is_inherited()
     }

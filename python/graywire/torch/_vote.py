@@ -6,16 +6,19 @@ Graywire's own collectives, which commits on every rank or on none.
 """
 
 import array
-import contextlib
+import logging
 import time
 
 import torch
 import torch.distributed as dist
 
-from graywire import Communicator, StepFailed
+from graywire import Communicator, StepFailed, TimedOut
 
 #: How long to sleep between two looks at the GPU.
 _POLL_S = 0.0002
+#: These keep no error to look at, since the wait for a call raises it.
+_RAISING_BACKENDS = "gloo", "graywire"
+_GPU = torch.device("cuda")
 
 
 def commit_step(comm: Communicator, step: int, *, ok: bool = True, timeout: float = 300) -> bool:
@@ -23,14 +26,20 @@ def commit_step(comm: Communicator, step: int, *, ok: bool = True, timeout: floa
 
     Call it after the backward pass, and run the optimizer only if it is true. This rank says yes if it
     is ``ok``, its GPU's current stream finishes within ``timeout`` seconds, and none of its process
-    groups on a GPU has had an error. A rank that has died, or misses ``comm``'s deadline, says no.
+    groups on a GPU has had an error, or may have had one that cannot be read. A rank that has died,
+    or misses ``comm``'s deadline, says no.
 
     It is false on all if their steps differ. It raises :class:`graywire.Fenced` on a rank that cannot
     learn the answer.
     """
     ballot = array.array("B", [bool(ok) and _has_finished(timeout)])
+    if isinstance(comm.failure, StepFailed) and not comm._native.resume():
+        # A blocking call would wait for a dead rank's replacement. This one fails without it.
+        error = comm._native.join(comm._native.deadline).report()
+        if error and not isinstance(error, TimedOut):
+            raise error
     try:
-        comm.all_reduce(ballot, "min", step=step)
+        comm.start.all_reduce(ballot, "min", step=step).wait()
     except StepFailed:
         return False
     return bool(ballot[0])
@@ -38,20 +47,28 @@ def commit_step(comm: Communicator, step: int, *, ok: bool = True, timeout: floa
 
 def _has_finished(timeout: float) -> bool:
     """It polls, since a kernel that waits for a lost peer would hold a blocking wait for good."""
+    groups = [it for it in list(dist.distributed_c10d._world.pg_map) if _GPU in it._device_types]
     if torch.cuda.is_initialized():
         done, until = torch.cuda.current_stream().record_event(), time.monotonic() + timeout
         while not done.query():
-            if _has_error() or time.monotonic() > until:
+            if not all(map(_is_sound, groups)) or time.monotonic() > until:
                 return False
             time.sleep(_POLL_S)
     # A kernel that is aborted ends like any other. PyTorch notes the error before it aborts.
-    return not _has_error()
+    return all(map(_is_sound, groups))
 
 
-def _has_error() -> bool:
-    for group in list(dist.distributed_c10d._world.pg_map):
-        # A group may have no backend for GPUs, or one that keeps no errors.
-        with contextlib.suppress(RuntimeError, AttributeError):
-            if group._get_backend(torch.device("cuda")).get_error().name != "SUCCESS":
-                return True
-    return False
+def _is_sound(group: dist.ProcessGroup) -> bool:
+    """Doubt says no. A group that another thread aborts notes no error, but leaves PyTorch's list."""
+    if group not in dist.distributed_c10d._world.pg_map:
+        return False
+    try:
+        backend = group._get_backend(_GPU)
+        # TORCH_DISTRIBUTED_DEBUG=DETAIL wraps it.
+        backend = getattr(backend, "wrapped_pg", backend)
+        return backend.name() in _RAISING_BACKENDS or backend.get_error().name == "SUCCESS"
+    except (RuntimeError, AttributeError) as error:
+        logging.getLogger("graywire").error(
+            "commit_step votes no: a group's error cannot be read: %s", error
+        )
+        return False
