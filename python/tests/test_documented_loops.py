@@ -10,9 +10,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import PATIENCE_S
+import torch
+from conftest import PATIENCE_S, Job, fork
 
 import graywire
+import graywire.torch
 
 DOCS = Path(__file__).parents[2] / "docs"
 STEPS, STRUCK_STEP = 30, 3
@@ -49,7 +51,7 @@ class Subgroup:
 def train(loop):
     names = {"graywire": graywire, "steps": STEPS, "weights": np.zeros(100_000, np.float32)}
     if loop != "manual":
-        comm = graywire.init()
+        comm, names["average"] = graywire.init(), np.zeros(100_000, np.float32)
         column = Subgroup(comm, "column", [comm.rank % 2, comm.rank % 2 + 2])
         row = Subgroup(comm, "row", [comm.rank & 2, comm.rank | 1])
 
@@ -61,7 +63,7 @@ def train(loop):
         names |= {"comm": comm, "column": column, "row": row, "do": do}
         names["gradients_at"] = functools.partial(gradients_of, comm.rank)
     exec(source_of(loop), names)
-    return names["weights"]
+    return np.stack(names.get("state", [names["weights"]]))
 
 
 def strike(first, victim, second):
@@ -82,11 +84,21 @@ def strike(first, victim, second):
 
 
 def cases():
-    for loop, sums, recovery in ("plain", 1, 3), ("manual", 1, 3), ("subgroups", 2, 7):
+    for loop, sums, recovery in ("plain", 1, 4), ("manual", 1, 3), ("subgroups", 2, 8):
         first = STRUCK_STEP * sums
         yield from ((loop, first + call, None, 0) for call in range(sums))
         for victim in 0, 3:
             yield from ((loop, first, victim, call) for call in range(recovery + sums))
+
+
+def run_through_kills(job, main, kills):
+    job.start(main)
+    for _ in range(kills):
+        running = {process.sentinel: rank for rank, (process, _) in job._ranks.items()}
+        (ended, *_) = wait(running, PATIENCE_S)
+        job.await_death(running[ended])
+        job.start(main, running[ended])
+    return job.results()
 
 
 @pytest.fixture(scope="module")
@@ -104,15 +116,74 @@ def test_a_loop_outlives_kills_at_any_of_its_calls(job, expected, loop, first, v
         strike(first, victim, second)
         return train(loop)
 
-    job.start(main)
-    for _ in range(1 if victim is None else 2):
-        running = {process.sentinel: rank for rank, (process, _) in job._ranks.items()}
-        (ended, *_) = wait(running, PATIENCE_S)
-        job.await_death(running[ended])
-        job.start(main, running[ended])
-    weights, *others = job.results()
+    weights, *others = run_through_kills(job, main, 1 if victim is None else 2)
     assert all((it == weights).all() for it in others)
-    np.testing.assert_allclose(weights, expected, atol=1e-3)
+    np.testing.assert_allclose(weights[0], expected, atol=1e-3)
+
+
+def train_with_pytorch(_loop):
+    exec(printed("pytorch.md", "# recovering.py"), names := {})
+    return np.concatenate([it.detach().numpy().ravel() for it in names["module"].parameters()])
+
+
+#: Each loop, what it calls, and how many calls lie between a failure and the end of its retry.
+PAIRS = {
+    "plain": (train, graywire.Communicator, "all_reduce", 5),
+    "manual": (train, graywire.Communicator, "all_reduce", 4),
+    "recovering": (train_with_pytorch, torch.Tensor, "backward", 6),
+}
+RECOVERY = [
+    (graywire.Communicator, "resync"),
+    (graywire.Communicator, "broadcast"),
+    (graywire.torch, "recover"),
+    (torch.distributed, "broadcast"),
+    (torch.nn.parallel.DistributedDataParallel, "__init__"),
+]
+
+
+@functools.cache
+def calm_pair(loop):
+    job = Job()
+    job.size = 2
+    try:
+        return job.run(lambda: PAIRS[loop][0](loop))[0]
+    finally:
+        job.end()
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+@pytest.mark.parametrize(
+    ("loop", "second"), [(loop, call) for loop, it in PAIRS.items() for call in range(it[3])]
+)
+def test_no_rank_keeps_part_of_a_copy_when_the_only_other_dies(job, loop, second, victim):
+    run, owner, step, _ = PAIRS[loop]
+    job.size, deaths = 2, fork.Value("i")
+
+    def main():
+        rank, steps, since_failure = int(os.environ["RANK"]), [], []
+
+        def strike_before(owner, name):
+            method = getattr(owner, name)
+
+            def struck(*arguments, **options):
+                (
+                    since_failure if deaths.value and (since_failure or name != step) else steps
+                ).append(name)
+                is_first = (rank, deaths.value) == (0, 0) and steps.count(step) > STRUCK_STEP
+                if is_first or (
+                    (rank, deaths.value) == (victim, 1) and len(since_failure) > second
+                ):
+                    deaths.value += 1
+                    os.kill(os.getpid(), signal.SIGKILL)
+                return method(*arguments, **options)
+
+            setattr(owner, name, struck)
+
+        for each in *RECOVERY, (owner, step):
+            strike_before(*each)
+        return run(loop)
+
+    assert all((it == calm_pair(loop)).all() for it in run_through_kills(job, main, 2))
 
 
 def test_a_shrunk_jobs_replacement_joins_earlier_subgroups_and_a_regrowth(job):
