@@ -1,6 +1,7 @@
 """Recoveries and shrinks in which the ranks have different groups or unread messages."""
 
 import os
+import time
 
 import pytest
 import torch
@@ -37,7 +38,8 @@ def test_a_group_that_spans_two_default_groups_recovers(job, tmp_path, trainers)
 
 
 @needs_backends
-def test_a_shrink_discards_no_message_unasked(job):
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_shrink_discards_no_message_unasked(job, is_late):
     is_sent = fork.Event()
 
     def main():
@@ -51,6 +53,9 @@ def test_a_shrink_discards_no_message_unasked(job):
         # A shrink would fail a send that had yet to arrive.
         assert is_sent.wait(PATIENCE_S)
         dist.shrink_group([2])
+        # Rank 1's recovery ends the epoch.
+        while is_late and rank == 0 and graywire.torch.communicator()._native.is_whole:
+            time.sleep(0.01)
         with pytest.raises(graywire.ResyncNeeded):
             dist.recv(batch, 0) if rank else dist.send(batch + 1, 1)
         graywire.torch.recover(5)

@@ -358,13 +358,15 @@ impl Group {
                 None => self.refusal(self.participant.calls(), None),
             }
         });
-        let unagreed = (goes_on && self.must_resync()).then_some(Error::ResyncNeeded);
+        // As for collectives, a recovery would not help, whatever has ended the epoch since.
+        let unagreed =
+            (state != MemberState::Superseded && self.must_resync()).then_some(Error::ResyncNeeded);
         move |peer| match peer.and_then(|peer| departures.get(&peer)) {
             Some(departure) if departure.is_orderly => {
                 Some(failure(fault.as_ref().unwrap_or(&departure.cause).clone()))
             }
-            _ if !goes_on || peer.is_none() && is_alone => refusal.clone(),
-            _ => unagreed.clone(),
+            _ if goes_on && (peer.is_some() || !is_alone) => unagreed.clone(),
+            _ => refusal.clone().map(|it| unagreed.clone().unwrap_or(it)),
         }
     }
 
