@@ -287,7 +287,8 @@ impl Communicator {
     /// end as [`Error::Fenced`].
     ///
     /// It must treat a call that did not commit as the others treat [`Error::Failed`], and must not repeat one
-    /// that did. If an end is not known, this is [`Error::Fenced`] too, and only a resync can go on.
+    /// that did: all members then need [`resync_at`](Self::resync_at), unless they retry in place.
+    /// If an end is not known, this is [`Error::Fenced`] too, and only a resync can go on.
     pub fn acknowledge(&self) -> Result<Vec<FencedCall>, Error> {
         let calls = self.driver().command(|engine, _| engine.acknowledge(self.group));
         calls.flatten().inspect_err(|_| self.note_error())
