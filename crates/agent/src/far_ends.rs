@@ -2,6 +2,8 @@
 //!
 //! Each connection gets one packet, a JSON object by interface, and is closed.
 
+use std::cell::LazyCell;
+
 use serde_json::{Map, Value, json};
 use socket2::Socket;
 
@@ -18,12 +20,16 @@ impl FarEnds {
     pub fn serve(&mut self, ports: &[Watched]) {
         self.listener =
             self.listener.take().or_else(|| listen(graywire_wire::FAR_ENDS_SOCKET).ok());
-        for asker in self.listener.iter().flat_map(newcomers) {
+        // Once for all who ask, since this is the detector's thread.
+        let packet = LazyCell::new(|| {
             let known = ports.iter().filter_map(|it| {
                 let (switch, port) = it.far_end()?;
                 Some((it.interface.name.clone(), json!({"switch": switch, "port": port})))
             });
-            send(&asker, Value::from(Map::from_iter(known)).to_string().as_bytes());
+            Value::from(Map::from_iter(known)).to_string()
+        });
+        for asker in self.listener.iter().flat_map(newcomers) {
+            send(&asker, packet.as_bytes());
         }
     }
 }
