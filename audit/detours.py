@@ -45,8 +45,14 @@ class Trial:
         return bool(self.fabric.nodes[node].run(*words).strip())
 
     def ports_out(self, node: str) -> set[str]:
-        links = json.loads(self.fabric.nodes[node].run("ip", "-json", "link"))
-        return {it["ifname"] for it in links if it["operstate"] == "TESTING"}
+        """The ports that FRR's routes have, and their detours lack."""
+        routes = json.loads(self.fabric.nodes[node].run("ip", "-json", "route"))
+        ports = {
+            (it["dst"], it.get("protocol")): {hop["dev"] for hop in it.get("nexthops", [it])}
+            for it in routes
+        }
+        detours = {to: kept for (to, protocol), kept in ports.items() if protocol == "zebra"}
+        return {it for to, kept in detours.items() for it in ports.get((to, "bgp"), kept) - kept}
 
     def hops(self) -> list[set[str]]:
         leaves = SHAPE.leaf_names
@@ -62,8 +68,6 @@ class Trial:
         try:
             patience = SLACK_S + 2 * (how == signal.SIGSTOP)
             self.rule("its detours go", happens(lambda: not self.has_detours(node), patience))
-            if how != signal.SIGSTOP:
-                self.rule("its ports go back", happens(lambda: not self.ports_out(node), SLACK_S))
         finally:
             process.send_signal(signal.SIGCONT)
         if how != signal.SIGSTOP:
@@ -73,10 +77,13 @@ class Trial:
     def round(self) -> None:
         dice, wire, spared = self.dice, self.fabric.wire, self.dice.choice(SHAPE.spine_names)
         links, ways = dice.sample(SHAPE.uplinks, dice.choice([1, 1, 2, 3])), list[str]()
+        alive = SHAPE.spines
         for link in links:
             rate = dice.choice([0.005, 0.02, 0.2, 0.02 if link.upper[0] == spared else 1])
             ways += (struck := dice.choice([[link.up], [link.down], link.ways]))
             wire.set_loss(struck, Loss(rate))
+            # A link that loses a fifth may fall silent for long enough to pass for dead.
+            alive -= rate >= 0.2
             print(struck, rate, flush=True)
         leaf, port = links[0].lower
         self.counts["rounds with a detour seen"] += happens(lambda: self.has_detours(leaf), 0.6)
@@ -87,9 +94,8 @@ class Trial:
             is_left = happens(lambda: port in self.ports_out(leaf), 2 * SLACK_S)
             self.rule("a lone faulty uplink is left", is_left)
         for _ in range(8):
-            most = max(len(self.ports_out(it)) for it in SHAPE.leaf_names)
-            self.rule("half of the uplinks stay in", 2 * most <= SHAPE.spines)
-            self.rule("a way to each leaf stays", happens(lambda: all(self.hops()), SLACK_S))
+            fewest = min(map(len, self.hops()))
+            self.rule("half of the ways stay, or all that work", fewest >= min(2, alive))
             time.sleep(0.2)
         wire.set_loss(ways, None)
         # A link that has failed several times is held down for up to a minute.

@@ -1,5 +1,7 @@
 # A switch takes its own gray uplink out of ECMP
 
+This is the design of `c39960d5`. It could part two leaves, and [another](uplinks-that-never-part.md) has taken its place.
+
 At `7b8df9d9` nothing left a gray uplink or spine. The agents named the link in about 100 ms, and the verdict went to a log. On Linux leaves and spines
 ([the rig](leaves-and-spines.md)), 84% of the link's payload was still entering it when the fault ended.
 

@@ -54,10 +54,6 @@ class Pair(Fabric):
                     if Path(f"/proc/{pid}/comm").read_text().strip() in ("zebra", "bgpd"):
                         os.kill(pid, signal.SIGSTOP)
 
-    def is_out(self, node, port):
-        (link,) = json.loads(self.nodes[node].run("ip", "-json", "link", "show", port))
-        return link["operstate"] == "TESTING"
-
 
 @pytest.fixture
 def pair():
@@ -69,8 +65,7 @@ def pair():
 def test_both_leaves_route_around_a_gray_uplink_until_it_is_mended(pair, ways):
     pair.wire.set_loss(ways, GRAY)
     pair.comes_to_use({"swu0"})
-    wait_for("FRR has taken over", lambda: not pair.detours("l0") and not pair.detours("l1"))
-    pair.comes_to_use({"swu0"})
+    assert not happens(lambda: pair.hops() != ({"swu0"}, {"swu0"}), 3)
     pair.wire.set_loss(ways, None)
     pair.comes_to_use(BOTH)
 
@@ -87,14 +82,14 @@ def test_both_leaves_make_detours_before_their_daemons_act_and_leave_none_behind
         pair.agents.processes["l0"].send_signal(end)
     try:
         wait_for("they are gone", lambda: not pair.detours("l0") and not pair.detours("l1"))
+        assert pair.hops() == (BOTH, BOTH)
     finally:
         pair.agents.processes["l0"].send_signal(signal.SIGCONT)
-    assert pair.hops() == (BOTH, BOTH)
 
 
-def test_a_spine_follows_its_leaf_though_their_link_is_dead(pair):
+def test_both_leaves_leave_a_dead_uplink_without_waiting_for_their_daemons(pair):
+    pair.pause_routing()
     pair.wire.set_loss(["u_l0p1", "d_l0p1"], Loss(1))
-    wait_for("the spine has taken it out", lambda: pair.is_out("p1", "swd0"))
     pair.comes_to_use({"swu0"})
     pair.wire.set_loss(["u_l0p1", "d_l0p1"], None)
     pair.comes_to_use(BOTH)
@@ -106,8 +101,7 @@ def test_the_last_path_between_two_leaves_stays_though_it_is_gray(pair, second):
     pair.comes_to_use({"swu0"})
     pair.wire.set_loss([f"u_{second}"], GRAY)
     wait_for("it is named", lambda: second in {link for _, link in pair.agents.verdicts()})
-    assert not happens(lambda: pair.is_out("l0", "swu1") and pair.is_out(second[:2], "swu0"), 2)
-    wait_for("there is a path", lambda: all(pair.hops()))
+    assert not happens(lambda: not all(pair.hops()), 2)
 
 
 def test_a_gray_uplink_goes_back_when_the_other_path_is_cut(pair):
@@ -130,13 +124,23 @@ def test_an_uplink_goes_back_when_its_agent_ends_and_out_when_that_restarts(pair
 
 def test_a_new_agent_puts_back_what_one_that_was_killed_with_its_children_has_left_out(pair):
     pair.wire.set_loss(["u_l0p1"], GRAY)
-    wait_for("it is out", lambda: any(it.node == "l0" for it in pair.agents.said("taken out")))
-    agent = pair.agents.processes["l0"]
-    children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(agent.pid)]).split()
-    for pid in [*children, agent.pid]:
-        os.kill(int(pid), signal.SIGKILL)
-    agent.wait()
+
+    def dies_with_its_children():
+        if pair.agents.processes["l0"].poll() is not None:
+            pair.agents.start("l0")
+        pair.comes_to_use({"swu0"})
+        agent = pair.agents.processes["l0"]
+        children = subprocess.run(["ps", "-o", "pid=", "--ppid", str(agent.pid)], stdout=-1)
+        for pid in [*children.stdout.split(), agent.pid]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), signal.SIGKILL)
+        agent.wait()
+        # It replaces its shell each second, so one may have escaped.
+        return not happens(lambda: not pair.detours("l0"), 3)
+
+    wait_for("its detours have outlived it", dies_with_its_children)
     pair.wire.set_loss(["u_l0p1"], None)
+    pair.nodes["l0"].ip("link set swu1 state testing")
     pair.comes_to_use({"swu0"})
     pair.agents.start("l0")
     pair.comes_to_use(BOTH)

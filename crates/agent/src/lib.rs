@@ -14,7 +14,7 @@
 //! - A `Meter` turns one kind of count into samples for the `Score` that the emulated switch uses too.
 //! - A [`Message`] is what agents say to each other, under a key that they share.
 //! - [`run`] drives the ports on Linux, and [`submit`] gives a running agent another system's verdict.
-//! - On a router, it takes faulty uplinks out of ECMP.
+//! - On a router, it takes faulty uplinks out of ECMP, wherever there is a better way.
 //! - For switches that run no agent, it drives `graywire_gnmi`, and tells their hosts' agents the verdicts.
 
 mod budget;
@@ -49,5 +49,5 @@ pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, Sp
 use process::{fresh, log};
 pub use submission::{DEFAULT_PORT, resolve, submit};
 pub use switches::SwitchesConfig;
-pub use uplinks::Digest;
+pub use uplinks::Page;
 pub use watched::STATE_BYTES;

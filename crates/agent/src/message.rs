@@ -16,7 +16,7 @@ use graywire_gnmi::{Ground, HostCounts};
 use graywire_wire::{Key, LinkFault};
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::Page;
 
 const VERSION: u8 = 2;
 const PURPOSE: &str = "agent message";
@@ -63,10 +63,10 @@ pub struct Query {
     pub colours: bool,
     /// Whether the response should carry a [`Card`].
     pub wants_card: bool,
-    /// Whether it has chosen to take the link out of routing. Agents of `7b8df9d9` leave this off.
-    pub is_out: bool,
-    /// Where its router can no longer lead, until the routing daemons know. They leave this off too.
-    pub warning: Option<Digest>,
+    /// Sent as zeros, and ignored. Agents of `c39960d5` have each other take links out of routing by it.
+    pub reserved: (bool, Option<[u32; 32]>),
+    /// Some of the destinations that its router reaches only by faulty links, if there are any.
+    pub warnings: Option<Page>,
 }
 
 /// The answer to a [`Query`].
@@ -106,6 +106,7 @@ pub struct Card {
 /// One packet's content.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
+#[expect(clippy::large_enum_variant, reason = "none is kept, and most are queries")]
 pub enum Message {
     /// Sent on the link, and by UDP as well while the link does not answer.
     Query(Query),
@@ -203,7 +204,7 @@ impl Message {
         let body = rest.get(..u16::from_le_bytes(*length).into())?;
         let is_authentic = u64::from_le_bytes(*tag) == key.tag(PURPOSE, &[body]);
         // The last fields, if the sender does not know of them, are zero.
-        is_authentic.then(|| postcard::from_bytes(&[body, &[0; 2]].concat()).ok())?
+        is_authentic.then(|| postcard::from_bytes(&[body, &[0; 3]].concat()).ok())?
     }
 }
 

@@ -18,7 +18,9 @@ const OF_PORTS: [Metric; 10] = [
     ("link_loss_ratio", "The share of frames lost, according to that verdict.", |it| {
         it.told.map_or(0.0, |(fault, _)| f64::from(fault.loss_ppm) / 1e6)
     }),
-    ("link_out", "1 while the port is out of routing.", |it| it.interface.is_testing.into()),
+    ("link_out", "1 while the port is out of routing wherever there is a better way.", |it| {
+        it.handles.is_avoided.into()
+    }),
     ("neighbour", "1 if an agent answers at the other end.", |it| {
         it.port.neighbour().is_some().into()
     }),

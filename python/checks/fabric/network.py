@@ -75,7 +75,8 @@ class Fabric:
         """The ports by which one leaf's kernel now reaches the hosts of another."""
         prefix = f"{self.shape.under(far_leaf)[0].subnet}.0/24"
         routes = json.loads(self.nodes[leaf].run("ip", "-json", "route", "show", prefix))
-        return {hop["dev"] for route in routes for hop in route.get("nexthops", [route])}
+        # It uses the first, which is an agent's detour if there is one.
+        return {hop["dev"] for route in routes[:1] for hop in route.get("nexthops", [route])}
 
     def wait_for_routes(self) -> None:
         """Until every leaf reaches every other by all the spines."""
@@ -86,7 +87,9 @@ class Fabric:
                 self.nodes[leaf].run("ip", "-json", "route", "show", "proto", "bgp")
             )
             hops = sum(len(it.get("nexthops", [it])) for it in routes if it["dst"].endswith("/24"))
-            return hops == (len(shape.access) - len(shape.under(leaf))) * shape.spines
+            has_detours = self.nodes[leaf].run("ip", "route", "show", "proto", "zebra").strip()
+            expected = (len(shape.access) - len(shape.under(leaf))) * shape.spines
+            return hops == expected and not has_detours
 
         wait_for("BGP has converged", lambda: all(map(is_whole, shape.leaf_names)))
 

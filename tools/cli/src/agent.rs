@@ -68,7 +68,7 @@ enum Counting {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Uplinks {
-    /// Take it out of ECMP until it is fit, if half of the uplinks stay
+    /// Take it out of ECMP until it is fit, wherever there is a better way
     Withdraw,
     /// Only tell the log, the metrics and the hook
     Report,

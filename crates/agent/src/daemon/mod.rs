@@ -117,7 +117,7 @@ pub fn run(config: Config) -> io::Result<()> {
         let Daemon { machine, inbox, uplinks, .. } = &daemon;
         let routed = machine.udp.as_fd();
         let direct = inbox.as_ref().map_or(routed, Inbox::as_fd);
-        let decided = uplinks.as_ref().map_or(routed, |it| it.bell.as_fd());
+        let decided = uplinks.as_ref().map_or(routed, |it| it.bell().as_fd());
         let sources = [signals.as_fd(), routed, direct, decided];
         let mut sources = sources.map(|source| PollFd::new(source, PollFlags::POLLIN));
         let wait = tick_at.saturating_duration_since(Instant::now());
@@ -210,7 +210,7 @@ impl Daemon {
                 colours,
                 udp,
                 overruns: 0,
-                warning: None,
+                warnings: Default::default(),
             },
             surveys: survey::start()?,
             addresses: Vec::new(),

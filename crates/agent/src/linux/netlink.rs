@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use socket2::{Domain, Socket, Type};
 
-const HEADER_BYTES: usize = 16;
+pub(super) const HEADER_BYTES: usize = 16;
 const IFLA_STATS_LINK_64: u16 = 1;
 const IFLA_XDP_ATTACHED: u16 = 2;
 
@@ -119,16 +119,16 @@ fn interface(body: &[u8]) -> Option<Interface> {
     })
 }
 
-fn word(bytes: &[u8]) -> Option<u32> {
+pub(super) fn word(bytes: &[u8]) -> Option<u32> {
     bytes.first_chunk().copied().map(u32::from_ne_bytes)
 }
 
-fn half(bytes: &[u8]) -> Option<u16> {
+pub(super) fn half(bytes: &[u8]) -> Option<u16> {
     bytes.first_chunk().copied().map(u16::from_ne_bytes)
 }
 
 /// The type and body of each message in a datagram.
-fn messages(mut rest: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+pub(super) fn messages(mut rest: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
     std::iter::from_fn(move || {
         let length = word(rest)? as usize;
         let message = (half(rest.get(4..)?)?, rest.get(HEADER_BYTES..length)?);
@@ -137,19 +137,23 @@ fn messages(mut rest: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
     })
 }
 
-fn attribute(mut rest: &[u8], wanted: u16) -> Option<&[u8]> {
-    loop {
+/// The type and value of each attribute.
+pub(super) fn attributes(mut rest: &[u8]) -> impl Iterator<Item = (u16, &[u8])> {
+    std::iter::from_fn(move || {
         let (length, kind) = (usize::from(half(rest)?), half(rest.get(2..)?)?);
         let value = rest.get(4..length)?;
-        if kind & libc::NLA_TYPE_MASK as u16 == wanted {
-            return Some(value);
-        }
-        rest = rest.get(length.next_multiple_of(4)..)?;
-    }
+        rest = rest.get(length.next_multiple_of(4)..).unwrap_or_default();
+        Some((kind & libc::NLA_TYPE_MASK as u16, value))
+    })
+}
+
+pub(super) fn attribute(all: &[u8], wanted: u16) -> Option<&[u8]> {
+    attributes(all).find(|(kind, _)| *kind == wanted).map(|(_, value)| value)
 }
 
 /// For the fuzzer: takes `input` for each of the kernel's answers, in which others choose the interfaces' names.
 pub fn exercise(input: &[u8]) {
     statistics(input, 1);
+    super::routes::exercise(input);
     messages(input).for_each(|(_, body)| drop(interface(body)));
 }

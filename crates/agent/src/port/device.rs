@@ -1,6 +1,6 @@
 //! What a port needs from the machine.
 
-use crate::{Counts, Digest, Query};
+use crate::{Counts, Page, Query};
 
 /// What a port has sent. All counts are cumulative, wrap, and are taken after the queue.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,16 +53,12 @@ pub trait Device {
     fn overruns(&self) -> u8;
     /// Whether to ask the neighbour who it is.
     fn wants_card(&self) -> bool;
-    /// Whether this agent has chosen to take the link out of routing.
-    fn is_out(&self) -> bool {
-        false
-    }
-    /// Where this router can no longer lead.
-    fn warning(&self) -> Option<Digest> {
+    /// The next page of the destinations that this router reaches only by faulty links.
+    fn next_warnings(&mut self) -> Option<Page> {
         None
     }
     /// Takes the same from the neighbour.
-    fn handle_warning(&mut self, _: Option<Digest>) {}
+    fn handle_warnings(&mut self, _: Option<Page>) {}
     /// Whether there is a carrier.
     fn has_carrier(&self) -> bool;
     /// The interface's MTU.

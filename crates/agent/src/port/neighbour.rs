@@ -24,8 +24,6 @@ pub struct Neighbour {
     pub unmark_ticks: u8,
     /// Whether one of its queries has come over the link since it last answered.
     pub is_audible: bool,
-    /// Whether it has chosen to take the link out of routing.
-    pub is_out: bool,
 }
 
 impl Neighbour {
@@ -42,13 +40,12 @@ impl Neighbour {
             silent_ticks: 0,
             unmark_ticks: 0,
             is_audible: false,
-            is_out: false,
         }
     }
 
     /// Takes a query of its own that is newer than any before.
     pub fn hear(&mut self, query: &Query) {
-        (self.sequence, self.unheard_ticks, self.is_out) = (query.sequence, 0, query.is_out);
+        (self.sequence, self.unheard_ticks) = (query.sequence, 0);
         if std::mem::replace(&mut self.overruns, query.overruns) != query.overruns {
             self.silent_ticks = 0;
         }

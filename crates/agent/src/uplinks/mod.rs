@@ -1,175 +1,162 @@
-//! Takes a router's faulty uplinks out of ECMP, and puts them back.
+//! Keeps a router's traffic off faulty links, wherever it has a better way.
 //!
-//! A port that is taken out is given the operational state `testing` (RFC 2863). It still carries
-//! the agent's frames, but the routing daemon treats it as down: it rewrites the kernel's next-hop
-//! groups, and withdraws its routes, so that other switches stop sending this way too. To edit the
-//! groups here would do neither for long (`journal/uplinks.md`). Until the daemons have done
-//! so, `detours` carry the traffic.
+//! A *detour* is a copy of a routing daemon's route, less some next hops, which the kernel prefers.
+//! Where a route must keep a faulty way, as on a spine, the router *warns* its neighbours, who leave
+//! it out on their way there. The daemons see none of this, so they always know every way, and a gray
+//! link carries traffic again as soon as it is the last. `journal/uplinks-that-never-part.md` says why.
+//!
+//! Only a link with no agent at its other end may also be hidden from the daemons (`withdrawals`).
 //!
 //! All of it waits for the kernel's lock on networks, so it has a thread of its own.
 
 mod choice;
-mod detours;
-mod digest;
+mod keeper;
+mod router;
+mod warnings;
+mod withdrawals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
-use std::process::Child;
-use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
-use self::choice::Choice;
 pub use self::choice::Link;
-use self::detours::{Detours, Warning};
-pub use self::digest::Digest;
-use crate::linux::routes::Table;
-use crate::linux::{routes, survey};
-use crate::log;
-use crate::process::shell;
+use self::router::Router;
+pub use self::warnings::{Page, Warnings};
+use crate::linux::routes::Notices;
+use crate::linux::survey;
 
-/// How often the routes are read while any link has a verdict against it.
+/// The longest between reviews while any link has a verdict or a warning.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
-/// Waits for its input to close, which the kernel sees to however the agent ends.
-const KEEPER: &str = r#"trap '' HUP INT TERM; read -r _; exec ip link set dev "$0" state up"#;
+/// The pause after a look at the routes before their changes lead to another. It lets a daemon add
+/// again a route that it has just deleted.
+const LOOK_GAP: Duration = Duration::from_millis(20);
 
-/// What this agent has decided, which its neighbours must be told.
+/// What this agent has decided.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Decision {
-    /// The interfaces that are out by its own choice.
-    pub chosen: BTreeSet<u32>,
-    pub warning: Option<Digest>,
+    /// The faulty interfaces that are used only where there is no better way.
+    pub avoided: BTreeSet<u32>,
+    /// What its neighbours must be told.
+    pub warnings: Warnings,
+}
+
+/// Passes a thread the latest value only, so that nothing piles up while that thread waits.
+struct Mailbox<T> {
+    value: Mutex<Option<T>>,
+    /// Readable while a value waits.
+    bell: EventFd,
+}
+
+impl<T> Mailbox<T> {
+    fn new() -> io::Result<Arc<Self>> {
+        let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+        Ok(Arc::new(Self { value: Mutex::new(None), bell }))
+    }
+
+    fn put(&self, value: T) {
+        let _ = self.value.lock().map(|mut it| *it = Some(value));
+        let _ = self.bell.write(1);
+    }
+
+    fn take(&self) -> Option<T> {
+        let _ = self.bell.read();
+        self.value.lock().ok()?.take()
+    }
 }
 
 pub struct Uplinks {
     told: Vec<Link>,
-    links: mpsc::Sender<Vec<Link>>,
-    decisions: mpsc::Receiver<Decision>,
-    /// Readable while a decision waits.
-    pub bell: Arc<EventFd>,
+    /// `None` ends the thread.
+    links: Arc<Mailbox<Option<Vec<Link>>>>,
+    decisions: Arc<Mailbox<Decision>>,
     thread: JoinHandle<()>,
 }
 
 impl Uplinks {
     pub fn start() -> io::Result<Self> {
-        let ((links, news), (sender, decisions)) = (mpsc::channel(), mpsc::channel());
-        let bell = Arc::new(EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?);
-        let (own_bell, mut last) = (bell.clone(), Decision::default());
-        let tell = move |decision: Decision| {
-            if std::mem::replace(&mut last, decision.clone()) != decision {
-                let _ = (sender.send(decision), own_bell.write(1));
-            }
-        };
+        let (links, decisions, notices) = (Mailbox::new()?, Mailbox::new()?, Notices::open()?);
+        let (news, outbox) = (links.clone(), decisions.clone());
         let thread = std::thread::Builder::new().name("uplinks".into());
-        let thread = thread.spawn(move || serve(&news, tell))?;
-        Ok(Self { told: Vec::new(), links, decisions, bell, thread })
+        let thread = thread.spawn(move || serve(&news, &notices, &outbox))?;
+        Ok(Self { told: Vec::new(), links, decisions, thread })
     }
 
-    pub fn update(&mut self, links: impl Iterator<Item = Link> + Clone) {
-        if !links.clone().eq(self.told.iter().copied()) {
+    pub fn update(&mut self, links: impl ExactSizeIterator<Item = Link> + Clone) {
+        if links.len() != self.told.len() || links.clone().zip(&self.told).any(|(a, b)| a != *b) {
             self.told = links.collect();
-            let _ = self.links.send(self.told.clone());
+            self.links.put(Some(self.told.clone()));
         }
+    }
+
+    /// Readable while a decision waits.
+    pub fn bell(&self) -> &EventFd {
+        &self.decisions.bell
     }
 
     /// The latest, if there is a new one.
     pub fn poll_decision(&mut self) -> Option<Decision> {
-        let _ = self.bell.read();
-        self.decisions.try_iter().last()
+        self.decisions.take()
     }
 
-    /// Puts every port back.
+    /// Undoes all its changes.
     pub fn stop(self) {
-        drop(self.links);
+        self.links.put(None);
         let _ = self.thread.join();
     }
 }
 
-fn serve(news: &mpsc::Receiver<Vec<Link>>, mut tell: impl FnMut(Decision)) {
-    let (mut choice, mut ports, began) = (Choice::default(), Ports::default(), Instant::now());
-    let (mut warning, mut detours) = (Warning::default(), Detours::default());
-    let (mut links, mut complaint) = (Vec::<Link>::new(), None);
+fn serve(news: &Mailbox<Option<Vec<Link>>>, notices: &Notices, decisions: &Mailbox<Decision>) {
+    let (mut router, mut links, mut told) = (Router::default(), Vec::<Link>::new(), None);
+    // When the routes were last read, for as long as they are followed.
+    let (began, mut looked_at) = (Instant::now(), None::<Instant>);
     loop {
-        let is_busy = links.iter().any(|it| it.loss_ppm.is_some() || it.is_out_there);
-        let is_busy = is_busy || detours.are_any();
-        match news.recv_timeout(if is_busy { BUSY_INTERVAL } else { survey::INTERVAL }) {
-            Ok(first) => {
-                let latest = news.try_iter().last().unwrap_or(first);
+        match news.take() {
+            Some(None) => return router.review(began.elapsed(), &[], true, drop),
+            Some(Some(latest)) => {
                 let is_new = |it: &&Link| links.iter().all(|old| old.index != it.index);
                 // An earlier agent has left it so, if its keeper was killed with it.
-                latest.iter().filter(is_new).filter(|it| it.is_testing).for_each(put_back);
+                let left_out = latest.iter().filter(is_new).filter(|it| it.is_testing);
+                left_out.for_each(|it| router::recall(it.index));
                 links = latest;
             }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => {
-                let _ = ports.keep_out(&links, &BTreeSet::new());
-                return;
-            }
+            None => {}
         }
-        // Without routes, nothing stays out.
-        let (table, read) = match Table::read() {
-            Ok(table) => (table, Ok(())),
-            Err(error) => (Table::default(), Err(error)),
-        };
-        let now = began.elapsed();
-        choice.review(now, &links, &table.learnt);
-        let out = &choice.chosen | &choice.following;
-        // The neighbours' detours are as urgent as this router's, so they are told first.
-        let warning = warning.review(now, &table.learnt, &out);
-        let mut tell = |chosen| tell(Decision { chosen, warning });
-        if complaint.is_none() {
-            tell(choice.chosen.clone());
+        let is_busy = links.iter().any(|it| it.loss_ppm.is_some() || !it.warnings.is_empty());
+        if is_busy || looked_at.is_some() || told.is_none() || router.wants_a_look() {
+            let age = looked_at.map_or(Duration::MAX, |it| it.elapsed());
+            let is_due = age >= survey::INTERVAL || age >= LOOK_GAP && router.wants_a_look();
+            let must_read = notices.take() || is_due;
+            router.review(began.elapsed(), &links, must_read, |decision| {
+                if told.replace(decision.clone()).as_ref() != Some(&decision) {
+                    decisions.put(decision);
+                }
+            });
+            looked_at = if must_read { Some(Instant::now()) } else { looked_at };
         }
-        let moved = detours.review(now, &table, &links, &out);
-        let kept = ports.keep_out(&links, &out);
-        tell(ports.0.keys().copied().filter(|it| choice.chosen.contains(it)).collect());
-        let error = read.and(kept).and(moved).err().map(|it| it.to_string());
-        if let Some(error) = error.as_ref().filter(|_| error != complaint) {
-            log(format_args!("faulty uplinks cannot be taken out of routing: {error}"));
+        if is_busy {
+            let _ = wait(&[&news.bell], LOOK_GAP)
+                || router.is_in_doubt()
+                || wait(&[&news.bell, notices], BUSY_INTERVAL);
+        } else {
+            looked_at = None;
+            router.rest();
+            wait(&[&news.bell], survey::INTERVAL);
         }
-        complaint = error;
     }
 }
 
-/// The ports that are out, each with the process that puts it back if the agent is killed.
-#[derive(Default)]
-struct Ports(BTreeMap<u32, Child>);
-
-impl Ports {
-    fn keep_out(&mut self, links: &[Link], wanted: &BTreeSet<u32>) -> io::Result<()> {
-        for (index, mut keeper) in self.0.extract_if(.., |index, _| !wanted.contains(index)) {
-            links.iter().filter(|it| it.index == index).for_each(put_back);
-            let _ = (keeper.kill(), keeper.wait());
-        }
-        for Link { index, is_testing, .. } in links {
-            let is_kept = self.0.contains_key(index);
-            // A change of carrier ends the state.
-            if wanted.contains(index) && !(is_kept && *is_testing) {
-                routes::set_testing(*index, true)?;
-            }
-            if wanted.contains(index) && !is_kept {
-                let name = name_of(*index);
-                let keeper =
-                    shell(KEEPER, &name).inspect_err(|_| _ = routes::set_testing(*index, false))?;
-                self.0.insert(*index, keeper);
-                log(format_args!("{name}: taken out of routing"));
-            }
-        }
-        Ok(())
-    }
+/// Whether one of the sources became readable in that time.
+fn wait(sources: &[&dyn AsFd], limit: Duration) -> bool {
+    let mut polled =
+        Vec::from_iter(sources.iter().map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)));
+    ppoll(&mut polled, Some(limit.into()), None).is_ok_and(|ready| ready > 0)
 }
 
-fn name_of(index: u32) -> String {
-    nix::net::if_::if_indextoname(index).unwrap_or_default().to_string_lossy().into()
-}
-
-fn put_back(Link { index, .. }: &Link) {
-    let name = name_of(*index);
-    match routes::set_testing(*index, false) {
-        Ok(()) => log(format_args!("{name}: put back into routing")),
-        Err(error) => log(format_args!("{name}: cannot be put back into routing: {error}")),
-    }
-}
+#[cfg(test)]
+mod tests;

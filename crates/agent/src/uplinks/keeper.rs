@@ -1,0 +1,47 @@
+//! Undoes the agent's changes to routing if it ends, or has been paused for 2 s.
+//!
+//! A detour hides all later changes to its route, and a port that is out could never be recalled.
+//! The kernel has no lease for either, so a shell waits beside the agent, and is replaced each second.
+
+use std::io::{self, Write};
+use std::process::Child;
+use std::time::Duration;
+
+use crate::linux::routes::DETOUR_METRIC;
+use crate::process::shell;
+
+const RENEWAL: Duration = Duration::from_secs(1);
+/// The kernel closes its input however the agent ends. `$0` is the metric, and then the ports.
+const SCRIPT: &str = r#"trap '' HUP INT TERM; [ "$(timeout 2 cat)" ] && exit
+set -f; set -- $0; metric=$1; shift
+for port; do ip link set dev "$port" state up; done
+for family in 4 6; do ip -$family route flush table all proto zebra metric "$metric"; done"#;
+
+/// A shell that does its work when this is dropped, unless it has been dismissed.
+pub struct Keeper {
+    shell: Child,
+    ports: Vec<String>,
+    since: Duration,
+}
+
+impl Keeper {
+    pub fn start(now: Duration, ports: Vec<String>) -> io::Result<Self> {
+        let shell = shell(SCRIPT, &format!("{DETOUR_METRIC} {}", ports.join(" ")))?;
+        Ok(Self { shell, ports, since: now })
+    }
+
+    pub fn still_serves(&self, now: Duration, ports: &[String]) -> bool {
+        now < self.since + RENEWAL && self.ports == ports
+    }
+
+    pub fn dismiss(mut self) {
+        let _ = self.shell.stdin.as_mut().map(|it| it.write_all(b"dismissed"));
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        // This closes its input first.
+        let _ = self.shell.wait();
+    }
+}

@@ -1,0 +1,94 @@
+//! The destinations that a router reaches only by faulty links, as it tells its neighbours.
+//!
+//! Each query carries one [`Page`] of the list, in turn. A page replaces all that its reader knew of
+//! a range of destinations, so pages may be lost, repeated or taken from lists of different ages.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::choice::Harm;
+use crate::linux::routes::Destination;
+
+const PAGE_ENTRIES: usize = 32;
+/// So 128 neighbours can take 32 MiB. The destinations beyond it go without a warning.
+const MAX_ENTRIES: usize = 1 << 15;
+/// The part of an entry that holds its [`Harm`]. The rest is a hash of its destination.
+const HARM_BITS: u64 = 0xff;
+
+/// Entries, in order. Copies share them, and compare at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Warnings(Option<Arc<Vec<u64>>>);
+
+/// All of a router's warnings whose entries are in a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    first: u64,
+    last: u64,
+    /// Zero where there is none.
+    entries: [u64; PAGE_ENTRIES],
+}
+
+impl Warnings {
+    pub fn new(harms: impl IntoIterator<Item = (Destination, Harm)>) -> Self {
+        Self::of(harms.into_iter().map(|(to, harm)| key(to) | u64::from(harm.0)).collect())
+    }
+
+    fn of(mut entries: Vec<u64>) -> Self {
+        entries.sort_unstable();
+        entries.dedup_by_key(|it| *it | HARM_BITS);
+        entries.truncate(MAX_ENTRIES);
+        entries.shrink_to_fit();
+        Self((!entries.is_empty()).then(|| Arc::new(entries)))
+    }
+
+    fn entries_from(&self, first: u64) -> &[u64] {
+        self.0.as_ref().map_or(&[], |all| &all[all.partition_point(|it| *it < first)..])
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// How many queries it takes to tell them all, or that there are none.
+    pub fn pages(&self) -> usize {
+        self.entries_from(0).len().div_ceil(PAGE_ENTRIES).max(1)
+    }
+
+    /// What befalls traffic for the destination that has this [`key`].
+    pub fn harm(&self, key: u64) -> Harm {
+        let entry = self.entries_from(key).first().filter(|it| **it & !HARM_BITS == key);
+        entry.map_or(Harm::NONE, |it| Harm(*it as u8))
+    }
+
+    /// The page that begins at `next`, which is moved on. There is none if there are no warnings.
+    pub fn page(&self, next: &mut u64) -> Option<Page> {
+        self.0.as_ref()?;
+        let (rest, mut entries) = (self.entries_from(*next), [0; PAGE_ENTRIES]);
+        entries.iter_mut().zip(rest).for_each(|(place, entry)| *place = *entry);
+        let last = rest.get(PAGE_ENTRIES).map_or(u64::MAX, |it| (it & !HARM_BITS) - 1);
+        Some(Page { first: std::mem::replace(next, last.wrapping_add(1)), last, entries })
+    }
+
+    /// Takes what a neighbour's query has carried.
+    pub fn hear(&mut self, page: Option<Page>) {
+        let Some(Page { first, last, entries }) = page else { return self.0 = None };
+        let is_covered = |it: &u64| (first..=last).contains(it);
+        let told = entries.into_iter().filter(|it| *it != 0).filter(is_covered);
+        if !self.entries_from(first).iter().copied().take_while(is_covered).eq(told.clone()) {
+            let others = self.entries_from(0).iter().copied().filter(|it| !is_covered(it));
+            *self = Self::of(others.chain(told).collect());
+        }
+    }
+}
+
+/// Tables are left out, since each router numbers its own.
+pub fn key(Destination { address, length, .. }: Destination) -> u64 {
+    let octets = match address {
+        IpAddr::V4(it) => it.to_ipv6_mapped().octets(),
+        IpAddr::V6(it) => it.octets(),
+    };
+    let hash = blake3::Hasher::new().update(&octets).update(&[length]).finalize();
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) & !HARM_BITS
+}

@@ -1,0 +1,49 @@
+# Agents that cannot part two leaves
+
+At `c39960d5` an agent took a faulty uplink out by [hiding it from FRR](uplinks.md). A tester then turned a loss of 0.5% into no route at all, in four ways
+([OP1](bugs/OP1-spines-cut-a-gray-leaf-off.md), [OP2](bugs/OP2-a-restarted-agent-cuts-the-last-way.md), [OP4](bugs/OP4-crossed-uplinks-part-two-leaves.md), [OP7](bugs/OP7-flaps-put-off-the-recall.md)).
+They have one cause. **A hidden link no longer shows where it leads,** so the agent had to guess whether it was needed: which ports are uplinks, which destinations are leaves, and which vanished route is a lost leaf.
+Each guess had a fabric that made it wrong, and even a right one cost the 1.4 s in which BGP starts a session again.
+
+## The options
+
+| Option | Built | Outcome |
+|---|---|---|
+| Go on hiding. Let one end choose, list the neighbour's own addresses, ask it by a digest what it still reaches, and break ties at random | No | Each case is mended, but a pulled cable still parts two leaves for BGP's 1 to 2 s. Two tables also differ for good reasons, such as filters and shared AS numbers, so the digest needs guesses of its own |
+| Make `--uplinks report` the default | No | It is safe, and leaves every gray uplink in use |
+| **Hide nothing. Let detours and warnings, which had only bridged FRR's 127 ms, last as long as the fault** | Yes | Chosen |
+
+A detour keeps some of its route's next hops, and at least one. The daemons' next hops lead to the destination whichever is taken, so any such choice does too. That holds in every state, and so needs no recall, tie-break or memory.
+`uplinks/choice.rs` is now a function of the routes and the links.
+
+| The tester's case, on FRR 8.4 | `c39960d5` | Now |
+|---|---|---|
+| Both uplinks of a leaf are gray, and an address is shared | No route while they are gray | A route in 25 looks of 25 |
+| The last way turns gray after a restart | No route while it is gray | A route in 25 looks of 25 |
+| Crossed uplinks turn gray together | Parted for 1.4 s each time, and up to 17 s | Never parted, in 10 tries |
+| A cable is pulled after a host's flaps | Parted for 64 s; 1 or 2 s with no flaps | Under 0.5 s |
+| A host's cable is pulled | The gray uplink is used for 13.7 s | Not used |
+| 40,000 routes by 32 next hops | 312 MiB | 33 MiB |
+
+## What lasting detours needed
+
+- **They must follow their routes.** The agent listens for the kernel's notices, where it had looked four times a second.
+- **Warnings must be exact.** The Bloom filter's false members did no harm for a second. For good, a leaf of 3,000 prefixes would fill it and empty a whole spine, and since warnings are now passed on, two full filters would keep each other full.
+  So they are a list of hashes of 56 bits, sent in pages that each replace a range. A lost page costs one turn.
+- **Warnings must say how bad.** Otherwise a leaf could not choose between its own gray link and a dead one beyond the other spine.
+- **One refused detour must not remove the rest,** as the shell did after any error.
+
+## Where no agent answers
+
+A spine with no agent hears no warning, so only FRR can stop it from sending by the link. There the port is still hidden, under stricter rules (`uplinks/withdrawals.rs`).
+Each route must keep *more* than half of its ports, so two leaves that choose at once still share a spine. Every doubt recalls all ports at once, and it is the hiding again that waits.
+A spine's own address still has to be guessed: it is one host address on a port that leads to three quarters of all destinations. That errs toward hiding nothing, and my first test fabric, of two leaves and three spines, was too small to pass it.
+
+Here the rule does not hold fully. A pulled cable can part two leaves until BGP has started again, and a leaf that starts behind a hidden port waits up to 5 minutes ([KB25](bugs/KB25-a-leaf-that-starts-behind-a-hidden-port.md)).
+
+## The price
+
+- A switch with no agent, or an old one, is no longer turned away from a faulty link between two agents.
+- With two spines or parallel cables, and no agent on the spines, only the leaf's own traffic leaves the link.
+- A detour hides a change of its route until the agent has read the routes again, and for up to 2 s if the agent is paused. If the agent and its shell are both killed, it stays until an agent starts. That was so before, but detours lasted a tenth of a second.
+- While a detour stands, a shell is started each second. While a warning stands, each query is up to 330 bytes longer.
