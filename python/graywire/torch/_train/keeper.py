@@ -13,6 +13,7 @@ from collections.abc import Callable
 import numpy as np
 
 from graywire import Communicator, _lease
+from graywire.torch._train import runs
 from graywire.torch._train.agreement import Refused, catch_up, gather
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import is_sound
@@ -32,7 +33,8 @@ class Keeper:
         self.rank, self.servers = world.rank, world.servers
         self.directory, self.lineage = directory, lineage
         self.folder = directory.folder(lineage)
-        self.placement, self.transfers = Placement(self.servers), Transfers(world)
+        self.placement = Placement(self.servers, gather(runs.machine()))
+        self.transfers = Transfers(world)
         #: The snapshot that has committed, and the one whose pieces are being copied.
         self.record: Record | None = None
         self.pending: Record | None = None

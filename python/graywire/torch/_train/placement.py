@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 
 from graywire.torch._train.pieces import size_of
 from graywire.torch._train.records import Ranks
@@ -12,10 +12,13 @@ Move = tuple[str, int, int]
 
 
 class Placement:
-    def __init__(self, servers: Sequence[int]) -> None:
-        self.servers = servers
-        #: What may be lost as one: a host, or a rank if the job has only one host.
-        self._places = servers if len(set(servers)) > 1 else range(len(servers))
+    def __init__(self, servers: Sequence[int], machines: Sequence[Hashable] = ()) -> None:
+        """Ranks of one server share their memory. Several servers may be pods of one machine."""
+        self.servers, ranks = servers, range(len(servers))
+        #: What may be lost as one: the largest of these of which the job has several.
+        self._places: Sequence[Hashable] = next(
+            (it for it in (machines, servers) if len(set(it)) > 1), ranks
+        )
         #: How many copies each piece should have.
         self.copies = min(2, len(servers))
 
@@ -25,10 +28,10 @@ class Placement:
         Those that hold it come first, and then those that have it in their state.
         """
         servers, size, left = self.servers, len(self.servers), dict(room)
-        stride = servers.count(servers[0]) % size or 1
+        stride = self._places.count(self._places[0])
         by_rank, by_server, keepers = Counter[int](), Counter[int](), {}
         for name, ranks in owners.items():
-            have, chosen = holders.get(name, []), dict[int, int]()
+            have, chosen = holders.get(name, []), dict[Hashable, int]()
             sources = have + sorted(ranks, key=lambda it: (by_server[servers[it]], by_rank[it]))
             later = ((sources[0] + stride + it) % size for it in range(size))
             for rank in itertools.chain(sources, later):

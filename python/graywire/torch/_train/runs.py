@@ -25,6 +25,14 @@ def name() -> str | None:
     return os.environ.get("GRAYWIRE_RUN") or None
 
 
+def machine() -> str:
+    """What may be lost as one. Pods of one kernel are, unless the user has named their servers."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    server = os.environ.get("GRAYWIRE_SERVER") or boot
+    # So begin the names that `graywire.run` makes up.
+    return boot if server.startswith(boot) else server
+
+
 def restarts() -> int:
     """How many jobs the launcher has started before this one."""
     count = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
