@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import subprocess
 import sys
 import time
 
@@ -32,7 +33,7 @@ def user(pid: int) -> str:
 
 
 def erase_if_unused(root: str, is_over: bool = False) -> None:
-    """If the run ``is_over``, nobody who has ended is waited for."""
+    """If the run ``is_over``, nobody who has ended is waited for, and its saves are on disk."""
     with contextlib.suppress(OSError, ValueError):
         if os.lstat(root).st_uid != os.getuid():
             return
@@ -40,11 +41,20 @@ def erase_if_unused(root: str, is_over: bool = False) -> None:
             # This fails if a user has come meanwhile.
             os.rmdir(root)
         elif users := [it for it in names if it.startswith(USER)]:
-            if not any(_may_need(root, it, is_over) for it in users):
+            is_unused = not any(_may_need(root, it, is_over) for it in users)
+            if is_unused and (is_over or _write_out(root, names)):
                 shutil.rmtree(root, ignore_errors=True)
         # A job that writes records of version 1 has no such files, and locks the directory.
         elif not _is_locked(root, fcntl.LOCK_EX):
             shutil.rmtree(root, ignore_errors=True)
+
+
+def _write_out(root: str, names: list[str]) -> bool:
+    """Whether the disk now has all that this host had of any checkpoint that was only in memory."""
+    if not any(it.startswith("call.checkpoint_") for it in names):
+        return True
+    program = "import sys, graywire.torch.checkpoint._rescue as it; it.main(sys.argv[1])"
+    return not subprocess.call([sys.executable, "-c", program, root], stdin=subprocess.DEVNULL)
 
 
 def _may_need(root: str, name: str, is_over: bool) -> bool:
