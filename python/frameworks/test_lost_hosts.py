@@ -31,8 +31,9 @@ def events_of(framework, lost_at, folder):
     flags = "--nnodes=2", "--spares=1", endpoint, f"--preload={PRELOADS[framework]}"
     command = [sys.executable, "-m", "graywire.run", *flags, HERE / f"losing_{framework}.py"]
     with contextlib.ExitStack() as stack, open(folder / "log", "w") as log:
-        options = dict(cwd=folder, env=os.environ | VARIABLES, stdout=log, stderr=log)
-        launchers = [subprocess.Popen([*command, str(lost_at)], **options) for _ in range(3)]
+        options = dict(args=[*command, str(lost_at)], cwd=folder, stdout=log, stderr=log)
+        machines = (os.environ | VARIABLES | {"GRAYWIRE_SERVER": it} for it in "ABC")
+        launchers = [subprocess.Popen(env=it, **options) for it in machines]
         for it in launchers:
             stack.callback(it.wait), stack.callback(it.send_signal, signal.SIGKILL)
         give_up = time.monotonic() + PATIENCE_S
