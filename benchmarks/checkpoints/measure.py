@@ -92,7 +92,8 @@ def launch(options: argparse.Namespace) -> None:
         command += [f"--nnodes={options.hosts}", f"--nproc-per-node={options.ranks}", *sys.argv]
         command += [f"--folder={folder}", f"--memory={memory}"]
         variables = os.environ | {"PYTHONWARNINGS": "ignore", "GLOO_SOCKET_IFNAME": "lo"}
-        launchers = [subprocess.Popen(command, env=variables) for _ in range(options.hosts + 1)]
+        machines = (variables | {"GRAYWIRE_SERVER": f"host{it}"} for it in range(options.hosts + 1))
+        launchers = [subprocess.Popen(command, env=it) for it in machines]
         for it in launchers:
             stack.callback(it.wait)
             stack.callback(it.kill)

@@ -19,6 +19,7 @@ from graywire import _native
 #: Leads a program to its launcher's descriptors.
 _VARIABLE = "_GRAYWIRE_LEASE"
 _BYTES = 56
+_DRAINING, _NEEDED, _WRITTEN = 1, 2, 4
 
 
 class Lease:
@@ -28,13 +29,23 @@ class Lease:
         os.ftruncate(file, _BYTES)
         self.file, self._numbers = file, memoryview(mmap.mmap(file, _BYTES)).cast("d")
 
-    def grant(self, start: int, until: float, is_draining: bool, is_enforced: bool) -> None:
+    def grant(
+        self,
+        start: int,
+        until: float,
+        is_draining: bool,
+        is_enforced: bool,
+        is_needed: bool,
+        is_written: bool,
+    ) -> None:
         """Lets the ranks of this launcher's ``start`` go on until then, by the monotonic clock.
 
         Ranks under ``train`` then wait by themselves. If it ``is_enforced``, a signal stops them.
+        Unless it ``is_needed``, no other job can begin. ``is_written`` is the plan's.
         """
+        flags = _DRAINING * is_draining | _NEEDED * is_needed | _WRITTEN * is_written
         self._numbers[0] = start
-        self._numbers[1], self._numbers[2], self._numbers[3] = until, is_draining, is_enforced
+        self._numbers[1], self._numbers[2], self._numbers[3] = until, flags, is_enforced
 
     def show(self, spares: int, wanted: int, restarts: int) -> None:
         """The ranks give these to ``graywire status``, by crates/control/src/protection.rs."""
@@ -47,9 +58,8 @@ class Lease:
         # In this order, the time of a later start is never taken for this one's.
         return time.monotonic() < self._numbers[1] and self._numbers[0] == start
 
-    @property
-    def is_draining(self) -> bool:
-        return bool(self._numbers[2])
+    def has(self, flag: int) -> bool:
+        return bool(int(self._numbers[2]) & flag)
 
 
 class Seat(NamedTuple):
@@ -97,8 +107,19 @@ def hold() -> None:
         time.sleep(0.01)
 
 
+def hold_if_needed() -> None:
+    """A launcher whose ranks need no lease would never end one that waits for it."""
+    while current and current.lease.has(_NEEDED) and not current.lease.holds(current.start):
+        time.sleep(0.01)
+
+
 def is_draining() -> bool:
-    return bool(current and current.lease.is_draining)
+    return bool(current and current.lease.has(_DRAINING))
+
+
+def may_pieces_come() -> bool:
+    """Whether some host of the run may yet write pieces of an earlier job's save to its folder."""
+    return bool(current and not current.lease.has(_WRITTEN))
 
 
 def tell(what: str, detail: Any = None) -> None:

@@ -89,7 +89,7 @@ def test_a_save_that_is_paused_at_any_line_harms_no_other(tmp_path, monkeypatch,
 
 
 @pytest.mark.parametrize("disk", [False, True])
-@pytest.mark.parametrize("stage", ["write", "_sync"])
+@pytest.mark.parametrize("stage", ["write", "sync"])
 def test_a_job_that_is_paused_in_its_commit_cannot_take_the_folder_back(site, stage, disk):
     def stale():
         site.save(1)
@@ -135,7 +135,7 @@ def test_nor_can_it_give_up_the_copies_that_a_later_job_has_left(site, folder):
     old = site.start("AB", stale)
     try:
         until((site.path / "paused").exists)
-        assert site.run("AB", site.saves(4)) == [MEMORY]
+        assert site.run("AB", lambda: site.load() and site.save(4)) == MEMORY
         (site.path / "go on").touch()
         old.results()
     finally:

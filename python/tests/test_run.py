@@ -98,6 +98,8 @@ class Cluster:
             peers.Peers._handle,
             peers.Peers._send,
         )
+        # Each stands for a machine.
+        os.environ["GRAYWIRE_SERVER"] = f"host{os.getpid()}"
         peers.Peers._handle = lambda *args: cut.exists() or handle(*args)
         peers.Peers._send = lambda *args, **fields: cut.exists() or send(*args, **fields)
         sys.argv, sys.stdout, sys.stderr = self.command, sys.__stdout__, sys.__stderr__

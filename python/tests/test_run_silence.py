@@ -20,7 +20,7 @@ def strike(network, fault, host):
         case "kill":
             del network.machines[host]
         case "power":
-            network.isolate(host), network.machines.pop(host)
+            network.isolate(host), network.machines.pop(host), network.folders.empty(host)
 
 
 def run_alone(network, seconds):

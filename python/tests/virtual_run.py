@@ -2,7 +2,7 @@
 
 A host has one rank. Each place's piece of a snapshot is kept there and in the next place. At every
 tick `Network` checks that no two jobs go on, that no plan follows a later one, and that no job starts
-without a snapshot which living launchers still have.
+without a snapshot which living launchers still have. virtual_saves.py has the model of checkpoints.
 """
 
 import heapq
@@ -10,6 +10,8 @@ import itertools
 import json
 import random
 import signal
+
+from virtual_saves import Folders, Saves
 
 from graywire.run.agreement import Agreement
 from graywire.run.copies import Kept
@@ -25,7 +27,7 @@ class Machine:
 
     def __init__(self, network, index):
         self.index, self.id = index, network.chance.randbytes(6).hex()
-        self.lease, self.granted = self, (None, 0, False, False)
+        self.lease, self.granted = self, (None, 0, False, False, False, False)
         self.inbox, self.words, self.exit = [], [], None
         #: The rank's start, job and place; and the snapshot that is here, with its pieces.
         self.rank, self.copies = None, (0, set())
@@ -34,7 +36,9 @@ class Machine:
         report = Report(f"h{index}", 2)
         kept = Kept(network.kept_at.get(index, 0), network.kept_steps.get(index, 0))
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
-        self.host = Host(self.id, report, 1, False, self, network.variables, lambda _: kept)
+        self.saves = Saves(network.folders, index)
+        variables = network.variables
+        self.host = Host(self.id, report, 1, False, self, variables, self.saves, lambda _: kept)
         rules = network.rules._replace(breaks_ties=index == network.tie_breaker)
         self.agreement = Agreement(self.id, contact, rules, self.host.report, network.now)
         self.agreement.endpoints = [[1, f"10.0.{it}"] for it in network.endpoints]
@@ -67,6 +71,7 @@ class Machine:
         self.rank = None
 
     def reports(self):
+        self.saves.turn(self.network.now)
         if self.saved_at and self.network.now >= self.saved_at[1]:
             self.end_rank(0)
             self.words.append(["stopped", self.saved_at[0], -1, 0, None])
@@ -107,6 +112,8 @@ class Network:
         #: When each job that has begun is to commit next, and the last snapshot's number.
         self.jobs, self.snapshot, self.returns_to_start = {}, 0, 0
         self._flying, self._order, self._recorded = [], itertools.count(), []
+        #: The checkpoints, and the jobs that have yet to load them all.
+        self.folders, self.loading = Folders(self), set()
         self._plans, self._wired, self._pieces = {}, {}, 0
 
     def variables(self, plan, _):
@@ -132,7 +139,7 @@ class Network:
         """The ranks end one save that is not on disk, whatever their launchers are doing."""
         (members,) = self._full_jobs().values()
         self.is_on_disk, self.snapshot = False, self.snapshot + 1
-        self._keep(members)
+        self.folders.save(members)
 
     @property
     def plan(self):
@@ -147,10 +154,10 @@ class Network:
         return {it.index: it.exit.status for it in self.ended}
 
     def places(self):
-        """The hosts of the job in which every rank holds its lease, if there is one."""
+        """The hosts of the job in which every rank holds its lease, unless it waits for a save."""
         jobs = [
-            [it.index for it in members]
-            for members in self._full_jobs().values()
+            None if job in self.loading else [it.index for it in members]
+            for job, members in self._full_jobs().items()
             if all(it.holds_lease and not it.saved_at for it in members)
         ]
         assert len(jobs) <= 1, "two jobs hold all their leases"
@@ -205,6 +212,7 @@ class Network:
                 )
         peers.outbox.clear()
         if machine.exit:
+            machine.saves.end(machine.exit)
             self.ended.append(self.machines.pop(machine.index))
 
     def _wire(self, plan):
@@ -235,10 +243,12 @@ class Network:
         elif job not in self.jobs:
             has_copies = self.is_training or self.is_saving
             self.jobs[job] = self.now + SNAPSHOT_S if has_copies else float("inf")
-            self._load(members)
+            self._load(job, members)
+        elif job in self.loading:
+            self._load_saves(job, members)
         elif all(it.holds_lease for it in members):
             self.snapshot += 1
-            self._keep(members)
+            self._keep(members) if self.is_training else self.folders.save(members)
             is_parked = self.is_training and any(it.granted[2] for it in members)
             self.jobs[job] = float("inf") if is_parked else self.now + SNAPSHOT_S
             for it in members:
@@ -252,13 +262,19 @@ class Network:
         pieces = {
             piece for it in machines if it.copies[0] == self.snapshot for piece in it.copies[1]
         }
-        return not self.snapshot or self.is_on_disk or len(pieces) == self._pieces
+        return not self.snapshot or len(pieces) == self._pieces
 
-    def _load(self, members):
+    def _load_saves(self, job, members):
+        """It loads one folder at a time."""
+        is_done = self.folders.load(job, members)
+        self.loading.discard(job) if is_done else self.loading.add(job)
+        self.jobs[job] = self.now + (SNAPSHOT_S if is_done else self.folders.between_loads_s)
+
+    def _load(self, job, members):
         for it in members:
             it.tell("joining", False)
-        if not (self.is_training or self.is_saving):
-            return
+        if not self.is_training:
+            return self.is_saving and self._load_saves(job, members)
         old = [self.kept_steps.get(it.index, 0) for it in members]
         if max(old) > self.snapshot and old.count(max(old)) >= self.rules.hosts - 1:
             # They have an earlier start's snapshot, which is further.
@@ -270,7 +286,7 @@ class Network:
             assert not (is_patient and self._has_snapshot(staying)), "a last copy was left out"
             self.snapshot += 1
         self._keep(members)
-        for it in members if self.is_training else ():
+        for it in members:
             it.tell("entered"), it.tell("loaded")
 
     def _keep(self, members):
@@ -278,8 +294,7 @@ class Network:
         for place, it in enumerate(members):
             before, after = (place - 1) % len(members), (place + 1) % len(members)
             it.copies = self.snapshot, {before, place}
-            partners = [] if self.is_on_disk else [before, after]
-            it.tell("shares" if self.is_training else "holds", partners)
+            it.tell("shares", [before, after])
 
 
 def started(seed, hosts, spares, **options):

@@ -7,6 +7,7 @@
 | ``script`` | How a fork becomes the process that torchrun would have started |
 | ``link`` | The sockets, and the key |
 | ``copies`` | What this host has of the run's snapshots, and their end |
+| ``saves`` | Takes this host's checkpoints in memory to their folders |
 
 The rest is a state machine. It is given the time, messages and the ranks' words, and does no I/O:
 

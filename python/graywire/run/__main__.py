@@ -23,6 +23,8 @@ from graywire.run.link import Link
 from graywire.run.options import parse
 from graywire.run.peers import PERIOD
 from graywire.run.plan import Plan, Report, Rules
+from graywire.run.saves import Saves
+from graywire.torch._train import runs
 
 _log = logging.getLogger("graywire.run")
 
@@ -52,6 +54,8 @@ def main() -> int:
     finally:
         forker.close(end.is_well)
         copies = launcher and launcher.host.copies
+        if launcher and (trouble := launcher.host.saves.end(end.is_final)):
+            copies, end = None, Exit(end.status or 1, f"{end.why}, but {trouble}")
         if copies and (words := copies.end(is_over=end.is_over, is_well=end.is_well)):
             _log.info("%s", words)
     _log.log(logging.ERROR if end.status else logging.INFO, "%s", end.why)
@@ -66,8 +70,10 @@ def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int
         tie *= rules.size % 2 == 0 and not rules.breaks_ties
         _log.info("so that two jobs never run, one needs %d launchers%s", rules.quorum, tie)
     report = Report(socket.gethostname(), port, options.node_rank)
-    variables = functools.partial(_variables, options, size, secrets.token_hex(6))
-    host = Host(name, report, size, rules.max_restarts != 0, forker, variables)
+    # Pods share no memory, so each is a server. Its name says which machine that is on.
+    server = f"{runs.machine()}-{secrets.token_hex(6)}"
+    variables = functools.partial(_variables, options, size, server)
+    host = Host(name, report, size, rules.max_restarts != 0, forker, variables, Saves())
     return Launcher(Agreement(name, link.contact, rules, host.report, time.monotonic()), host)
 
 

@@ -89,7 +89,9 @@ class Agreement:
         peers = self.peers
         peers.advance(now)
         good, lost = self._ways.judge()
-        self.report = report._replace(good_ways=good, lost_ways=lost)
+        self.report = report._replace(
+            good_ways=good, lost_ways=lost, breaks_ties=self.rules.breaks_ties
+        )
         if is_due := now >= self._due:
             self._due = max(self._due + peers.period, now + peers.period / 2)
         if self.leader != self.id and self._is_lost(self.leader):
@@ -311,13 +313,15 @@ class Agreement:
         patience = max(self.rules.join_timeout, SILENCE)
         dead = frozenset(it for it in names if peers.is_closed(it) or quiet[it] > patience)
         silent = dead | {it for it in names if quiet[it] > SILENCE}
-        dead |= {it for it in silent if it in self._reports and self._reports[it].is_leaving}
+        gone = (k for k, it in self._reports.items() if it.is_leaving and not it.is_owing)
+        dead |= silent.intersection(gone)
         for it in silent - tenure.silent - {*plan.released, *plan.done}:
             _log.warning("the launcher at %s is silent", peers.known[it].contact[1])
         tenure.silent = silent
         contacts = {self.id: peers.contact} | {it: peers.known[it].contact for it in names}
         # A newcomer takes the seat of one that is gone. Until then that host is called.
-        idle = sorted(silent - {*plan.places, *plan.keepers}, key=lambda it: (it not in dead, it))
+        needed = {*plan.places, *plan.keepers, *plan.owing}
+        idle = sorted(silent - needed, key=lambda it: (it not in dead, it))
         for it in idle[: max(len(contacts) - self.rules.size, 0)]:
             del contacts[it]
             self._reports.pop(it, None)

@@ -33,6 +33,28 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
     """The plan that follows this committed one, or the same if nothing is to change."""
     if plan.end:
         return plan
+    after = _next(plan, view, rules)
+    is_stopping = any(it.is_stopping for k, it in view.reports.items() if k not in view.silent)
+    return _note_debts(after, plan.places, view, rules)._replace(is_stopping=is_stopping)
+
+
+def _note_debts(plan: Plan, before: tuple[str, ...], view: View, rules: Rules) -> Plan:
+    """Says whether a job that lacks a piece of a save should wait for it. No other job waits."""
+    job = plan.run, plan.restarts, plan.job
+    clear = {
+        launcher
+        for launcher, it in view.reports.items()
+        if plan.job and (it.run, it.restarts, it.job) == job and not it.is_owing
+    }
+    owing = {*plan.owing, *before}.intersection(view.contacts) - {*plan.places} - clear - view.dead
+    are_clear = view.reports.keys() - view.silent <= clear
+    # A host that has yet to come may have the copies of an earlier start.
+    have_come = len(view.contacts) >= rules.size or view.is_late
+    is_written = bool(plan.job) and are_clear and have_come and not owing
+    return plan._replace(owing=tuple(sorted(owing)), is_written=is_written)
+
+
+def _next(plan: Plan, view: View, rules: Rules) -> Plan:
     hosts = Hosts(plan, view, rules)
     if not plan.job:
         # A plan's number has its leader's random name in it, so no other job has this one.
@@ -109,9 +131,11 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
     for it, report in members.items():
         if calls[it]:
             known[it] = None if report.partners is None else list(report.partners)
+    # No host is needed for a checkpoint's sake, since each writes its copies to the folder.
+    known = known if plan.is_training else {it: [] for it in plan.places}
     keepers = {it: [place, known.get(it)] for place, it in enumerate(plan.places)}
     if any(partners != [] for partners in known.values()):
-        # A launcher that names no partner may have been paused since before the last save.
+        # A launcher that names no partner may have been paused since before the first snapshot.
         keepers = _doubted(keepers)
     if any(it in (known.get(it) or ()) for it in plan.places):
         # Hosts that have left may have the second copies that this job has no room for.
@@ -220,8 +244,8 @@ def _stop(plan: Plan, members: dict[str, Report], is_urgent: bool) -> Plan:
         job="",
         restarts=plan.restarts + 1,
         is_urgent=is_urgent,
-        # Ranks that have time to end may save to memory, and no report of that will be noted.
-        keepers=plan.keepers if is_urgent else _doubted(plan.keepers),
+        # Ranks that have time to end may take a snapshot, and no report of that will be noted.
+        keepers=_doubted(plan.keepers) if plan.is_training and not is_urgent else plan.keepers,
         # The next job may skip a call that has returned, and would then never fetch its snapshot.
         call=0 if members and all(it.is_between_calls for it in members.values()) else plan.call,
         progress=max([plan.progress, *(it.progress for it in members.values())]),

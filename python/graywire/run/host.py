@@ -12,6 +12,7 @@ from typing import Any
 from graywire.run.copies import Copies, Kept, last_kept
 from graywire.run.forker import STORE, Forker
 from graywire.run.plan import Plan, Report
+from graywire.run.saves import Saves
 
 _log = logging.getLogger("graywire.run")
 
@@ -53,12 +54,13 @@ class Host:
         may_restart: bool,
         forker: Forker,
         variables: Callable[[Plan, int], dict[str, str]],
+        saves: Saves,
         kept: Callable[[str], Kept] = lambda run: last_kept(run=run),
     ) -> None:
         """``variables`` gives those that all ``size`` ranks of a place have."""
         self.launcher, self.report, self.size = launcher, report, size
         self.forker, self._variables, self.copies = forker, variables, Copies()
-        self.may_restart = may_restart
+        self.may_restart, self.saves = may_restart, saves
         #: Counts the times that the ranks were killed. Those of an earlier start hold no lease.
         self.start = 0
         #: While the ranks have been asked to end: when their time is up.
@@ -77,6 +79,11 @@ class Host:
 
     def note(self, **news: Any) -> None:
         self.report = self.report._replace(**news)
+
+    def write_out(self) -> None:
+        """Has the folders given whatever they lack of this host's checkpoints in memory."""
+        self.saves.write_out(self.report.run)
+        self.note(is_owing=True)
 
     def stop(self, number: int, kill_at: float) -> None:
         """Asks the ranks to end. Nothing cuts their time short, and their exits are not reported."""
@@ -121,6 +128,7 @@ class Host:
         for what, start, rank, pid, detail in self.forker.reports():
             if what == "keeps":
                 self.copies.note(detail)
+                self.saves.note_root(detail)
             elif start != self.start:
                 continue
             elif what == "stopped":
@@ -138,12 +146,15 @@ class Host:
             is_recovering=bool(self._job.recovering),
             is_paused=not self._job.paused.isdisjoint(self._job.ranks),
             is_replacing=bool(self._job.replacing),
+            is_stopping=self.kill_at is not None,
+            is_owing=self.kill_at is not None or not self.saves.is_written,
         )
 
     def _take_stock(self, run: str) -> None:
         """A run that the user has not named gets its name from the plan."""
         kept = self._kept(run)
         self.note(kept_at=kept.at, kept_step=kept.step, run=run)
+        self.write_out()
 
     def _fork(self, rank: int, variables: dict[str, str]) -> None:
         """A higher count of forks is this launcher's word that a new process is of the same job."""
@@ -155,6 +166,7 @@ class Host:
     def _kill(self) -> None:
         self.forker.kill()
         self.start, self._job, self.kill_at = self.start + 1, _Job(), None
+        self.write_out()
 
     def _on_word(self, rank: int, pid: int, what: str, detail: Any) -> None:
         job = self._job
@@ -181,8 +193,9 @@ class Host:
             case "shares":
                 self._on_shares(detail)
             case "holds":
-                self._on_shares(detail)
                 self.note(has_checkpoint=True)
+                if detail:
+                    self.saves.note_folder(*detail)
             case "advanced":
                 self.note(has_advanced=True)
             case "loaded":
@@ -232,3 +245,4 @@ class Host:
             self._fork(rank, variables)
         elif said == "refused" or not report.failure:
             self.note(failure=words, is_refusal=said == "refused")
+            self.write_out()

@@ -22,6 +22,8 @@ class Exit(NamedTuple):
     is_over: bool = True
     #: Whether the whole run has ended well.
     is_well: bool = False
+    #: Whether no job of the run can follow, on any host.
+    is_final: bool = False
 
 
 class Launcher:
@@ -34,7 +36,7 @@ class Launcher:
         self._until, self._is_enforced = -math.inf, False
         #: By the clock that stands in a pause: when the run was last well, and this host last busy.
         self._well = self._busy = 0.0
-        self._has_given_up = False
+        self._has_quorum = self._has_given_up = False
 
     def turn(self, now: float) -> Exit | None:
         agreement, host = self.agreement, self.host
@@ -48,22 +50,25 @@ class Launcher:
             host.note(wants_drain=True)
         host.listen(ran)
         agreement.turn(host.report, now)
-        plan, (job, until) = agreement.plan, agreement.lease
+        plan, (_, until) = agreement.plan, agreement.lease
         if not plan.end:
             host.follow(plan, kill_at, self._is_enforced and now >= self._until)
         elif plan.end[0]:
             host.stop(signal.SIGTERM, kill_at)
-        if host.kill_at is not None and now < self._until:
-            # Ranks may need one more step to save, and the quorum may be leaving too.
-            self._until = now + LEASE
-        else:
-            self._until = until if job == host.report.job else -math.inf
+        self._renew(now)
         # A job that a spare may replace at once needs the lease too, though it never asks for it.
         is_training = plan.is_training or host.report.is_training
         is_enforced = self._is_enforced = self.rules.may_swap and not (is_training or plan.done)
-        host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id, is_enforced)
-        host.forker.lease.show(plan.spares, self.rules.spares, plan.restarts)
         needs_lease = is_enforced or (is_training and not host.is_past_train)
+        is_draining = plan.draining == agreement.id
+        is_written = plan.is_written and plan.job == host.report.job
+        terms = self._until, is_draining, is_enforced, needs_lease, is_written
+        host.forker.lease.grant(host.start, *terms)
+        host.forker.lease.show(plan.spares, self.rules.spares, plan.restarts)
+        if self._has_quorum and until <= now:
+            # A lost host may have left these copies the last, and with no quorum no job will end.
+            host.write_out()
+        self._has_quorum = until > now
         if until > now or (host.has_ranks and not needs_lease):
             self._well = ran
         elif ran > self._well + self.rules.join_timeout:
@@ -74,7 +79,22 @@ class Launcher:
                 host.stop(signal.SIGTERM, kill_at)
         if host.kill_at is not None or not (host.report.is_leaving or plan.end):
             self._busy = ran
-        return self._exit(ran) if host.kill_at is None else None
+        # It stays in the others' sight while it writes, so that the next job waits for the pieces.
+        return self._exit(ran) if host.kill_at is None and not host.saves.is_writing else None
+
+    def _renew(self, now: float) -> None:
+        """Ranks that are ending may need one more step to save, but never beside another job."""
+        plan, (job, until), report = self.agreement.plan, self.agreement.lease, self.host.report
+        is_stopping = self.host.kill_at is not None
+        if is_stopping and now < self._until and (plan.end or not self.rules.may_swap):
+            self._until = now + LEASE
+        elif job == report.job:
+            self._until = until
+        elif is_stopping and (job, plan.job, plan.restarts) == ("", "", report.restarts + 1):
+            # The next job waits for this host for as long as the leader hears it.
+            self._until = until
+        elif not is_stopping:
+            self._until = -math.inf
 
     def _exit(self, ran: float) -> Exit | None:
         agreement, report, rules = self.agreement, self.host.report, self.rules
@@ -82,20 +102,22 @@ class Launcher:
         if plan.end and not (has_lingered or agreement.has_told_all()):
             return None
         if self.ending and report.is_leaving:
-            # The others may need this launcher's vote to stop the job.
+            # The others may need this launcher's vote to stop the job, or to save as they end.
             is_placed = plan.job and agreement.id in plan.places and agreement.id not in plan.done
-            if is_placed and not (plan.end or has_lingered):
+            is_voter = rules.may_swap and self._has_quorum
+            may_be_needed = (is_placed or is_voter) and not has_lingered
+            if not plan.end and (may_be_needed or (is_voter and plan.is_stopping)):
                 return None
             is_over = bool(plan.end) or rules.size == 1
             return Exit(128 + self.ending, f"ended by signal {self.ending}", is_over)
         is_alone = ran > self._well + _LAST_WAIT
         if end := plan.end or (agreement.accepted.end if is_alone else None):
-            return Exit(*end, is_well=not end[0])
-        if agreement.id in plan.released:
+            return Exit(*end, is_well=not end[0], is_final=True)
+        if agreement.id in plan.released and not report.is_owing:
             return Exit(0, "this host has been drained")
         is_done = report.is_done and not report.has_quit
         if is_alone and is_done and {*plan.done, agreement.id} == set(plan.places):
-            return Exit(0, "every rank has ended well", is_well=True)
+            return Exit(0, "every rank has ended well", is_well=True, is_final=True)
         if not self._has_given_up:
             return None
         if is_done:

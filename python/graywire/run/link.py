@@ -24,7 +24,7 @@ from graywire.run.plan import Contact, Plan, from_json
 _log = logging.getLogger("graywire.run")
 
 #: Launchers of another version fail to authenticate.
-_VERSION = 4
+_VERSION = 5
 _IP_RECVERR, _SIOCGIFADDR = 11, 0x8915
 _LOOPBACK = "127.0.0.1"
 _MAC_BYTES = 32

@@ -76,11 +76,14 @@ class Hosts:
     def drain(self, plan: Plan) -> Plan:
         """Grants one drain at a time, and releases hosts that the job and the quorum can spare."""
         wishes = [it for it, report in self.staying.items() if report.wants_drain]
-        slack = max(len(self.staying) - self.rules.quorum, 0)
-        idle = [it for it in wishes if it not in plan.places and it not in plan.keepers][:slack]
+        idle: list[str] = []
+        for it in wishes:
+            if it not in plan.places and it not in plan.keepers and self._can_spare({*idle, it}):
+                idle.append(it)
         are_known = plan.keepers.keys() == set(plan.places) and plan.kept_by == plan.job
-        may_drain = slack > len(idle) and are_known and self._can_lose_one(plan)
+        may_drain = are_known and self._can_lose_one(plan)
         due = [it for it in wishes if may_drain and it in plan.keepers and not _needs(plan, it, ())]
+        due = [it for it in due if self._can_spare({*idle, it})]
         # It is under way until a job has loaded the snapshot without that host.
         is_moving = plan.draining in plan.keepers and plan.draining not in plan.places
         return plan._replace(
@@ -95,10 +98,15 @@ class Hosts:
         due = {it for it, report in wishes.items() if it in plan.places and not report.kept_at}
         # Hosts that have a checkpoint's copies leave one at a time.
         due -= plan.keepers.keys() - {plan.draining}
-        slack = len(self.staying) - self.rules.quorum - len(wishes.keys() & self.spares)
+        due = {it for it in due if self._can_spare({*(wishes.keys() & self.spares), it})}
         may_end = self.rules.may_swap and not (plan.is_training or plan.done)
         are_known = not plan.keepers or plan.kept_by == plan.job
-        return bool(due) and may_end and are_known and slack > 0 and self._can_lose_one(plan)
+        return bool(due) and may_end and are_known and self._can_lose_one(plan)
+
+    def _can_spare(self, leaving: set[str]) -> bool:
+        """Whether those that stay are a quorum, for whichever of them would lead."""
+        rest = [report for it, report in self.staying.items() if it not in leaving]
+        return len(rest) >= self.rules.quorum_if(any(it.breaks_ties for it in rest))
 
     def _can_lose_one(self, plan: Plan) -> bool:
         return len(plan.places) - 1 in self.sizes(plan) or self._has_spare(plan)

@@ -26,6 +26,12 @@ class Report(NamedTuple):
     #: Whether it has been told to drain, or to end.
     wants_drain: bool = False
     is_leaving: bool = False
+    #: Whether its ranks have been asked to end, and still have time.
+    is_stopping: bool = False
+    #: Whether it may have pieces of an earlier job's save that the folder lacks.
+    is_owing: bool = False
+    #: Whether it may lead with only half of all the launchers.
+    breaks_ties: bool = False
     #: The ways by which it reaches its leader, and those by which it no longer does.
     good_ways: tuple[int, ...] = ()
     lost_ways: tuple[int, ...] = ()
@@ -63,7 +69,7 @@ class Report(NamedTuple):
     #: The launchers whose hosts keep the other copies of this one's pieces, or none if any may. It
     #: is among them itself while some piece has no second copy.
     partners: tuple[str, ...] | None = None
-    #: Whether ranks have saved or loaded by ``graywire.torch.checkpoint``, and so said who those are.
+    #: Whether ranks have saved or loaded by ``graywire.torch.checkpoint``.
     has_checkpoint: bool = False
 
 
@@ -94,6 +100,12 @@ class Plan(NamedTuple):
     verdict: str = ""
     #: For each launcher whose host has copies of the last snapshot: its place, and its partners.
     keepers: Mapping[str, list[Any]] = {}
+    #: Those that have left a place, and have yet to say that their saves are in the folders. And
+    #: whether no host has any more to write, so that a piece which is not there by now is lost.
+    owing: tuple[str, ...] = ()
+    is_written: bool = False
+    #: Whether some host's ranks have time to end, for which they need the quorum.
+    is_stopping: bool = False
     #: The job and the call of ``train`` that those are known from, and whether a job has since begun
     #: an earlier call afresh, so that the snapshot has yet to be fetched.
     kept_by: str = ""
@@ -146,7 +158,11 @@ class Rules(NamedTuple):
 
     @property
     def quorum(self) -> int:
-        return max(self.hosts, self.size // 2 + 1 - self.breaks_ties)
+        """The launchers that this one needs to lead, with itself."""
+        return self.quorum_if(self.breaks_ties)
+
+    def quorum_if(self, breaks_ties: bool) -> int:
+        return max(self.hosts, self.size // 2 + 1 - breaks_ties)
 
 
 class View(NamedTuple):

@@ -106,7 +106,7 @@ def check_files(folder: Path, sizes: Mapping[str, int]) -> None:
                 f"the first rank does not see {path}: either the hosts do not share that folder, "
                 "or another job has saved to it during this save"
             )
-    _sync(folder)
+    sync(folder)
 
 
 def claim(folder: Path, save: str) -> Claim:
@@ -124,6 +124,11 @@ def claim(folder: Path, save: str) -> Claim:
     named = {it for it in set(data.values()) if it.encode() in (before.on_disk or b"")}
     remove(path for path, it in data.items() if it not in named)
     return Claim(folder, save, drafts, before, [path for path, it in data.items() if it in named])
+
+
+def under_way(folder: Path) -> set[str]:
+    """The saves that may yet take effect."""
+    return set(_listed(folder, _DRAFT).values())
 
 
 def confirm(claim: Claim) -> None:
@@ -152,7 +157,7 @@ def make(folder: Path) -> None:
     if not folder.is_dir():
         make(folder.parent)
         folder.mkdir(exist_ok=True)
-        _sync(folder.parent)
+        sync(folder.parent)
 
 
 def remove(paths: Iterable[Path]) -> None:
@@ -190,10 +195,10 @@ def _replace(claim: Claim, name: str, data: bytes) -> None:
         raise GraywireError(
             f"another job has begun to save to {claim.folder} during this save, or has removed it"
         ) from error
-    _sync(claim.folder)
+    sync(claim.folder)
 
 
-def _sync(folder: Path) -> None:
+def sync(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)

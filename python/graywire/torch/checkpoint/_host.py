@@ -18,13 +18,14 @@ import torch.distributed as dist
 
 from graywire import GraywireError, _lease
 from graywire._exit import has_raised
+from graywire.torch._train import runs
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import Folder
 from graywire.torch.checkpoint import _disk
 
 _log = logging.getLogger("graywire")
 
-_LINEAGE, _LINK = "checkpoint_", "of"
+LINEAGE, LINK = "checkpoint_", "of"
 _SLACK = 2**30
 _hosts: dict[Path, "Host"] = {}
 os.register_at_fork(after_in_child=_hosts.clear)
@@ -37,7 +38,7 @@ def host_of(memory: Path) -> "Host":
 
 
 def lineage_of(folder: Path) -> str:
-    return _LINEAGE + hashlib.sha256(bytes(folder)).hexdigest()[:32]
+    return LINEAGE + hashlib.sha256(bytes(folder)).hexdigest()[:32]
 
 
 class Host:
@@ -46,12 +47,14 @@ class Host:
         rank, size = (dist.get_rank(), dist.get_world_size()) if is_joined else (0, 1)
         self.directory, self._pid = Directory(memory, "checkpoints", rank, size), os.getpid()
         self.boot = Path("/proc/sys/kernel/random/boot_id").read_text()
-        #: Ranks with the same name may be lost together.
-        self.name = os.environ.get("GRAYWIRE_SERVER") or self.boot
+        #: Ranks with the same name share their memory, and those of one machine are lost together.
+        self.name, self.machine = os.environ.get("GRAYWIRE_SERVER") or self.boot, runs.machine()
         #: The folder that was last saved or loaded.
         self.latest: Path | None = None
         #: For each folder that has been, whether its save is on disk as far as this rank knows.
         self.is_on_disk: dict[Path, bool] = {}
+        #: For each folder, the checkpoint on disk that this process's state is known to descend from.
+        self.ancestors: dict[Path, bytes | None] = {}
         self.saves_since_load: dict[Path, int] = {}
         self.has_warned = False
         self._turn, self._lock = 0, threading.Lock()
@@ -81,7 +84,7 @@ class Host:
     def copies(self, folder: Path) -> Folder:
         own = self.directory.folder(lineage_of(folder))
         with contextlib.suppress(OSError):
-            (own.path / _LINK).symlink_to(folder)
+            (own.path / LINK).symlink_to(folder)
         return own
 
     def room(self) -> int:
@@ -95,7 +98,7 @@ class Host:
         found = set()
         for lineage, _, path in self.directory.all_folders():
             with contextlib.suppress(OSError):
-                found |= {(path / _LINK).readlink()} if lineage.startswith(_LINEAGE) else set()
+                found |= {(path / LINK).readlink()} if lineage.startswith(LINEAGE) else set()
         return found
 
     def give_up(self, folders: Iterable[Path]) -> None:
@@ -110,7 +113,7 @@ class Host:
         for folder, is_on_disk in self.is_on_disk.items():
             if is_on_disk and self.directory.name and is_spare(folder):
                 self.give_up([folder])
-            elif not is_on_disk and self.directory.rank == 0:
+            elif not (is_on_disk or self.directory.rank or _lease.current):
                 _log.warning("the last save of %s is only in memory, and not on disk", folder)
         self.directory.close()
 

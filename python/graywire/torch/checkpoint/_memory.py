@@ -6,9 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from graywire import _lease
-from graywire.torch._train.folder import is_sound
-from graywire.torch._train.keeper import MOST_PARTNERS
+from graywire.torch._train.folder import is_sound, mark, marks, unmark
 from graywire.torch._train.pieces import Bytes, size_of
 from graywire.torch._train.placement import Placement
 from graywire.torch._train.records import Ranks as Holders
@@ -37,12 +35,12 @@ class Memory:
         self.ranks, self.host, self.folder = ranks, host, folder
         self._paths: dict[str, Path] = {}
         self._kept = kept or ()
-        names, owned, seen = zip(*ranks.gather(self._look), strict=True)
+        names, self.machines, owned, seen = zip(*ranks.gather(self._look), strict=True)
         numbers = {name: at for at, name in enumerate(dict.fromkeys(names))}
         self.servers = [numbers[it] for it in names]
-        self.placement = Placement(self.servers)
+        self.placement = Placement(self.servers, self.machines)
         # A second copy on the only host would outlive nothing that the first does not.
-        self.placement.copies = min(len(numbers), 2)
+        self.placement.copies = min(len(set(self.machines)), 2)
         seers = ranks_by_name(seen)
         orphans = enumerate(sorted(seers.keys() - set(owned)))
         heirs = {key: seers[key][at % len(seers[key])] for at, key in orphans}
@@ -70,18 +68,14 @@ class Memory:
         self._room = {it: free[it] + spent[it] for it in free}
 
     def copies(self, names: Iterable[str]) -> int:
-        """On how many hosts each of the pieces is, at the least, and up to two."""
-        hosts = ({self.servers[it] for it in self.holders.get(name, ())} for name in names)
+        """On how many machines each of the pieces is, at the least, and up to two."""
+        hosts = ({self.machines[it] for it in self.holders.get(name, ())} for name in names)
         return min([2, *map(len, hosts)])
 
-    def tell_launcher(self, is_needed: bool) -> None:
-        """Which ranks have the other copies of this one's pieces, so that both are never sent away."""
-        rows = [it for it in self.holders.values() if is_needed and self.ranks.rank in it]
-        hosts = {self.servers[it]: it for row in rows for it in row}
-        hosts.pop(self.servers[self.ranks.rank], None)
-        partners = [self.ranks.in_job(it) for it in list(hosts.values())[:MOST_PARTNERS]]
-        is_alone = any(len({self.servers[it] for it in row}) < 2 for row in rows)
-        _lease.tell("holds", None if is_alone else partners)
+    def announce(self, save: str) -> None:
+        """Says that the index may come to name these pieces, though this rank were dead by then."""
+        unmark(self._own.path, marks(self._own.path))
+        mark(self._own.path, [save])
 
     def store(self, owners: Holders, own: dict[str, Bytes]) -> None:
         """Copies new pieces from the ranks that have made them, if all of them fit."""
@@ -107,7 +101,7 @@ class Memory:
         found = {it: came[it] if it in came else self._own.read(it) for it in wanted}
         return {name: it for name, it in found.items() if it is not None}
 
-    def _look(self) -> tuple[str, str, list[str]]:
+    def _look(self) -> tuple[str, str, str, list[str]]:
         """Copies go by keys that are equal only for ranks that see the very same ones."""
         self._own, own = self.host.copies(self.folder), ""
         for lineage, _, path in self.host.directory.all_folders():
@@ -115,7 +109,7 @@ class Memory:
                 # Its name has a random part.
                 self._paths[key := f"{self.host.boot} {path.name}"] = path
                 own = key if path.name == self._own.path.name else own
-        return self.host.name, own, list(self._paths)
+        return self.host.name, self.host.machine, own, list(self._paths)
 
     def _spread(
         self, have: Holders, keepers: Holders, takers: Holders, made: dict[str, Bytes]

@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import pickle
+import time
 from pathlib import Path
 from typing import Literal
 
@@ -14,16 +15,18 @@ from torch.distributed.checkpoint import FileSystemReader, LoadPlan, LoadPlanner
 from torch.distributed.checkpoint.metadata import StorageMeta
 from torch.futures import Future
 
-from graywire import GraywireError, _native
+from graywire import GraywireError, _lease, _native
 from graywire.torch._train.pieces import size_of
 from graywire.torch._train.records import ranks_by_name
-from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint import _disk, _rescue
 from graywire.torch.checkpoint._files import Pieces
 from graywire.torch.checkpoint._host import host_of
 from graywire.torch.checkpoint._memory import Memory
 from graywire.torch.checkpoint._ranks import Ranks
 
 _log = logging.getLogger("graywire")
+
+_LOOK_AGAIN_S = 0.2
 
 
 class Reader(FileSystemReader):
@@ -75,7 +78,12 @@ class Reader(FileSystemReader):
         with contextlib.ExitStack() as turn:
             ranks.gather(enter)
             self._found = Memory(ranks, host, folder, contents.pieces())
-        if not self._found.copies(contents.pieces()):
+        lacking = contents.pieces() - self._found.holders.keys()
+        if lacking and contents.later:
+            if (state := _await_pieces(ranks, folder, contents, lacking)) == "replaced":
+                return self.read_metadata()
+            lacking = set() if state == "written" else lacking
+        if lacking:
             if contents.later and ranks.rank == 0:
                 _log.warning(
                     "the last save of %s was only in memory, and these hosts lack a part of it: "
@@ -108,16 +116,43 @@ class Reader(FileSystemReader):
             turn.callback(setattr, self, "fs", self.fs)
             self.source = "disk"
             if contents.files:
-                pieces = memory.fetch(contents.pieces(), ranks_by_name(memory.ranks.gather(ask)))
+                held = contents.pieces() & memory.holders.keys()
+                takers = ranks_by_name(memory.ranks.gather(ask))
+                pieces = memory.fetch(held, {k: it for k, it in takers.items() if k in held})
+                self.source = "memory" if needs <= pieces.keys() else "disk"
+                for name in needs - pieces.keys() if contents.later else ():
+                    if (piece := _rescue.read(memory.folder, name)) is None:
+                        where = self.memory if name in held else memory.folder
+                        raise GraywireError(f"{where} was damaged during this load. Load again")
+                    pieces[name] = piece
                 if needs <= pieces.keys():
-                    self.source, self.fs = "memory", Pieces(contents.files, offsets, pieces)
-                elif contents.later:
-                    raise GraywireError(f"{self.memory} was damaged during this load. Load again")
+                    self.fs = Pieces(contents.files, offsets, pieces)
             if memory.ranks.rank == 0:
                 _log.info("loading %s from %s", memory.folder, self.source)
             _native.note_snapshot()
-            memory.tell_launcher(is_needed=bool(contents.later))
+            _lease.tell("holds", contents.later and [str(memory.folder), False])
+            # Whatever was loaded before may have been given up for this.
+            memory.host.ancestors = {memory.folder: contents.on_disk}
             memory.host.saves_since_load[memory.folder] = 0
             memory.host.latest = memory.folder
             memory.host.is_on_disk[memory.folder] = not contents.later
             return super().read_data(plan, planner)
+
+
+def _await_pieces(ranks: Ranks, folder: Path, contents: _disk.Contents, names: set[str]) -> str:
+    """Waits while hosts outside the job may yet write these pieces. Returns what became of the save."""
+
+    def look() -> str:
+        # In this order, a piece that came at the last moment is found.
+        may_come, is_whole = _lease.may_pieces_come(), _rescue.has_all(folder, names)
+        if _disk.look(folder) != contents:
+            return "replaced"
+        return "written" if is_whole else "" if may_come else "lost"
+
+    for turn in itertools.count(1):
+        if state := ranks.broadcast(look):
+            break
+        if turn == 10 and ranks.rank == 0:
+            _log.warning("the last save of %s is in part on other hosts: waiting for them", folder)
+        time.sleep(_LOOK_AGAIN_S)
+    return state

@@ -20,7 +20,7 @@ from torch.futures import Future
 from graywire import _lease, _native
 from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
 from graywire.torch._train.records import ranks_by_name
-from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint import _disk, _rescue
 from graywire.torch.checkpoint._files import Buffers
 from graywire.torch.checkpoint._host import Host, host_of, is_spare
 from graywire.torch.checkpoint._memory import Memory
@@ -71,8 +71,8 @@ class Writer(FileSystemWriter):
     Args:
         folder: All hosts must share it. It may be saved to again and again.
         disk: If false, ``dcp.save`` returns once the save is in memory, and the folder keeps its
-            older checkpoint. The save still goes to disk if the folder has none of a ``Writer``'s,
-            or if two hosts cannot hold it. :func:`kept` tells.
+            older checkpoint. The save still goes to disk unless this job has written that one or
+            last loaded from there, or if two machines cannot hold it. :func:`kept` tells.
         memory: A directory of this host's, on a file system in memory.
         process_group: The one that ``dcp.save`` is given.
     """
@@ -152,7 +152,9 @@ class Writer(FileSystemWriter):
             is_safe = memory.copies(owners) == 2
         self._kept = Kept(is_safe, order.must_write or not is_safe)
         host.is_on_disk[folder] = self._kept.on_disk
-        memory.tell_launcher(is_needed=not self._kept.on_disk)
+        if not self._kept.on_disk:
+            memory.announce(order.save)
+        _lease.tell("holds", None if self._kept.on_disk else [str(folder), True])
         host.note_save(folder)
         self._warn(memory.copies(owners) < memory.placement.copies)
         for name, data in files.items() if self._kept.on_disk else ():
@@ -165,7 +167,7 @@ class Writer(FileSystemWriter):
         super().finish(metadata, results)
         folder, (pickled,) = self._folder, map(bytes, self._buffers.take().values())
         # This rank may have been paused while another job took its place.
-        _lease.hold()
+        _lease.hold_if_needed()
         with self._host.during(self._turn):
             if self._kept.on_disk:
                 sizes = {name: sum(map(size_of, it)) for name, it in self._files.items()}
@@ -173,8 +175,8 @@ class Writer(FileSystemWriter):
                 contents = _disk.Contents(pickled, None, self._files)
             else:
                 contents = _disk.Contents(self._claim.before.on_disk, pickled, self._files)
-            _disk.commit(self._claim, contents)
-            self._host.latest = folder
+            _rescue.commit(self._claim, contents)
+            self._host.latest, self._host.ancestors[folder] = folder, contents.on_disk
         _native.note_snapshot()
         vars(metadata)[_KEPT] = tuple(self._kept)
 
@@ -184,13 +186,15 @@ class Writer(FileSystemWriter):
         _disk.make(self._folder)
         self.save_id = secrets.token_hex(16)
         # A job that has lost its place must not stop the save of the one that has it.
-        _lease.hold()
+        _lease.hold_if_needed()
         with self._host.during(self._turn):
             self._claim = _disk.claim(self._folder, self.save_id)
         before = self._claim.before
         others = {x for it in seats for x in it[2]} - {self._folder, self._host.latest}
         # Without an index, the checkpoint's other files may have been removed too.
         must_write = bool(self.disk) or not before.files
+        # If this save is lost, the checkpoint on disk is loaded. That must not be another run's.
+        must_write |= self._host.ancestors.get(self._folder) != before.on_disk
         return _Order(self.save_id, before.pieces(), [*filter(is_spare, others)], must_write)
 
     def _confirm(self) -> None:
