@@ -2,6 +2,7 @@
 
 `python test_checkpoint_format.py VERSION`, with that release installed, makes a file of `stored/`.
 Version 2's is from b3ef519f and PyTorch 2.8. It has step 1 on disk, and step 2 only in memory.
+The one called 2b is the same, from c39960d5 and PyTorch 2.16.
 """
 
 import shutil
@@ -16,7 +17,7 @@ import torch.distributed.checkpoint as dcp
 from test_checkpoints import Site, step_of
 from test_snapshot_format import STORED, unpack
 
-from graywire.torch.checkpoint import Reader, Writer
+from graywire.torch.checkpoint import Reader, Writer, _rescue
 from graywire.torch.checkpoint._host import lineage_of
 
 
@@ -32,20 +33,24 @@ def site_in(path):
 @pytest.mark.parametrize(
     ("hosts", "found"), [("AB", (2, "memory")), ("CB", (2, "memory")), ("CD", (1, "disk"))]
 )
-def test_a_stored_checkpoint_opens_whole(tmp_path, hosts, found):
+@pytest.mark.parametrize("version", ["2", "2b"])
+def test_a_stored_checkpoint_opens_whole(tmp_path, version, hosts, found):
     def load():
         reader = Reader(site.folder, memory=site.memory)
         dcp.load(state := state_at(0), storage_reader=reader)
         return step_of(state, state_at), reader.source
 
     site = site_in(tmp_path)
-    unpack(STORED / "checkpoint-2.tar.xz", tmp_path)
+    unpack(STORED / f"checkpoint-{version}.tar.xz", tmp_path)
     # The copies are named after their folder, which has moved.
     for copies in list(tmp_path.glob("*/*/call.*")):
         (copies / "of").symlink_to(site.folder)
         call, _, *rest = copies.name.split(".")
         copies.rename(copies.with_name(".".join([call, lineage_of(site.folder), *rest])))
     assert site.run(hosts, load) == found
+    for root in tmp_path.glob("[AB]/*"):
+        _rescue.main(str(root))
+    assert site.run("EF", load) == (2, "disk")
 
 
 def store(site):

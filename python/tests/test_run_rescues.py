@@ -1,0 +1,166 @@
+"""Real launchers take a save that is only in memory to its folder. Each host has a memory of its own."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from conftest import PATIENCE_S
+from test_run import patient_launchers  # noqa: F401
+from test_run_scripts import until
+from test_run_spares import Hosts
+
+from graywire.run import __main__ as launcher
+
+pytestmark = [
+    pytest.mark.usefixtures("patient_launchers"),
+    pytest.mark.filterwarnings("ignore:torch.distributed is disabled"),
+]
+
+#: A job saves twice, and once more if it gets SIGTERM. Only its last save has its ranks' own pieces.
+SCRIPT = """
+import os, signal, sys, time, torch, torch.distributed as dist, torch.distributed.checkpoint as dcp
+from graywire.torch.checkpoint import Reader, Writer, kept
+
+folder, host = sys.argv[1], os.environ.get("HOST", "")
+place, told = dict(folder=f"{folder}/latest", memory=f"{folder}/{host}/memory"), []
+signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+dist.init_process_group("gloo")
+rank, size = dist.get_rank(), dist.get_world_size()
+def note(*words):
+    with open(f"{folder}/events", "a") as file:
+        file.write(" ".join(map(str, (host, os.getpid(), rank, *words))) + "\\n")
+def state(done, ranks):
+    return {"done": done} | {f"row{it}": torch.full((99,), 10.0 * done + it) for it in ranks}
+def save(done, disk=False):
+    writer = Writer(**place, disk=disk)
+    where = kept(dcp.save(state(done, range(rank, 6, size)), storage_writer=writer))
+    note("saved", done, where.on_disk)
+    return done
+
+done = 0
+if (reader := Reader(**place)).exists():
+    dcp.load(found := state(0, range(6)), storage_reader=reader)
+    wanted = state(done := found.pop("done"), range(6))
+    note("loaded", done, all(torch.equal(it, wanted[key]) for key, it in found.items()))
+else:
+    done = save(save(1) + 1, disk=os.path.exists(f"{folder}/on disk"))
+while True:
+    dist.all_reduce(ends := torch.tensor([len(told), os.path.exists(f"{folder}/end")]))
+    if ends.any():
+        sys.exit(ends[0].item() and save(done + 1) and 143)
+    time.sleep(0.05)
+"""
+
+
+class Run(Hosts):
+    def of(self, what, count):
+        """The events of this kind, once there are so many."""
+        found = lambda: [it for it in self.events() if it[3 : 3 + len(what)] == what]  # noqa: E731
+        return sorted(until(lambda: len(found()) >= count and found()), key=lambda it: it[2])
+
+    def saving(self, names, size):
+        """Gives each place's host."""
+        self.boot(names)
+        return [it[0] for it in self.of(["saved", "2"], size)]
+
+    def signal(self, names, number):
+        for it in names:
+            os.kill(vars(self)[it].pid, number)
+
+    def join(self, names):
+        for it in names:
+            vars(self)[it].join(PATIENCE_S)
+        return [vars(self)[it].exitcode for it in names]
+
+    def empty(self, names):
+        for it in names:
+            shutil.rmtree(self.folder / it / "memory", ignore_errors=True)
+
+    def loads(self, size):
+        return {tuple(it[4:]) for it in self.of(["loaded"], size)}
+
+    def on_disk(self):
+        state = {"done": 0} | {f"row{it}": torch.zeros(99) for it in range(6)}
+        dcp.load(state, checkpoint_id=self.folder / "latest", no_dist=True)
+        assert all(state[f"row{it}"].eq(10 * state["done"] + it).all() for it in range(6))
+        return state["done"]
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    made = []
+    yield lambda *flags: made.append(Run(tmp_path, SCRIPT, *flags)) or made[-1]
+    for process in (it for run in made for it in run.launchers.values()):
+        process.kill(), process.join()
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_ur2_ms16_a_run_that_is_over_leaves_its_last_save_as_the_folders_checkpoint(start, status):
+    (run := start("--nnodes=2", "--spares=1")).saving("ABC", 2)
+    assert run.on_disk() == 1
+    victim = int(run.of(["saved", "2"], 2)[1][1])
+    os.kill(victim, signal.SIGKILL) if status else (run.folder / "end").touch()
+    assert run.join("ABC") == [status] * 3 and run.on_disk() == 2
+    assert len(os.listdir(run.folder / "latest")) == 4
+    until(lambda: not list(run.folder.glob("?/memory/*")))
+
+
+def test_kb6_a_save_on_sigterm_is_loaded_by_other_hosts(start):
+    (run := start("--nnodes=3", "--spares=2")).saving("ABCDE", 3)
+    run.signal("ABCDE", signal.SIGTERM)
+    assert run.join("ABCDE") == [143] * 5 and run.of(["saved", "3", "False"], 3)
+    run.empty("ABCDE"), start("--nnodes=2").boot("FG")
+    assert run.loads(2) == {("3", "True")}
+
+
+def test_kb6_ms13_a_first_save_to_memory_on_sigterm_outlives_a_drain_and_an_emptied_host(start):
+    ((run := start("--nnodes=3", "--spares=2", "--max-restarts=9")).folder / "on disk").touch()
+    drained, emptied, _ = run.saving("ABCDE", 3)
+    run.signal(drained, signal.SIGUSR1), run.of(["saved", "3", "False"], 3)
+    run.empty(emptied)
+    assert run.join(drained) == [0]
+    run.empty(drained), run.kill(emptied), run.empty(emptied), run.forget()
+    assert run.loads(3) == {("3", "True")}
+
+
+def test_ms3_a_named_run_waits_for_the_late_hosts_that_have_the_rest(start, monkeypatch):
+    monkeypatch.setenv("GRAYWIRE_RUN", "named")
+    places = (run := start("--nnodes=3", "--spares=2")).saving("ABCDE", 3)
+    # No launcher sees another end, so none writes.
+    run.signal("ABCDE", signal.SIGSTOP), run.kill("ABCDE")
+    assert not (run.folder / "latest" / "graywire.pieces").exists()
+    run.boot(set("ABCDE") - set(places[1:]))
+    until(lambda: len(list(run.folder.glob("?/memory/*/call.*"))) >= 5)
+    run.boot(places[1:])
+    assert run.loads(3) == {("2", "True")}
+
+
+def test_a_launcher_whose_folder_takes_nothing_erases_nothing_and_says_so(start, capfd):
+    (run := start("--nnodes=2")).saving("AB", 2)
+    (run.folder / "latest" / "graywire.pieces").touch(), (run.folder / "end").touch()
+    assert run.join("AB") == [1, 1] and "latest is only in" in capfd.readouterr().err
+    assert len({it.parts[-5] for it in run.folder.glob("?/memory/*/call.*/*-*")}) == 2
+
+
+def test_ur4_launchers_of_one_machine_save_to_disk(start, monkeypatch):
+    main = launcher.main
+    monkeypatch.setattr(launcher, "main", lambda: os.environ.pop("GRAYWIRE_SERVER") and main())
+    (run := start("--nnodes=2")).saving("AB", 2)
+    assert run.on_disk() == 2
+
+
+def test_under_torchrun_the_watcher_writes_before_it_erases(start):
+    ((run := start()).folder / "end").touch()
+    wrapper = f"GRAYWIRE_SERVER=$RANK exec {sys.executable} {run.folder}/script.py {run.folder}"
+    torchrun = sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"
+    command = [*torchrun, "--local-addr=127.0.0.1", "--no-python", "sh", "-c", wrapper]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    until(lambda: not list(run.folder.glob("memory/*")))
+    start("--nnodes=2").boot("AB")
+    assert run.loads(2) == {("2", "True")}
