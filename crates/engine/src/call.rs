@@ -204,7 +204,7 @@ pub enum Error {
     },
     /// This rank could not learn the outcome in time, or lacks a result that others have. It must
     /// join again. Its collectives are counted and end in this way until it has then acknowledged the
-    /// [`FencedCall`]s, or resynced.
+    /// [`FencedCall`]s, or resynced. If one of them committed, it must resync.
     #[error(
         "step {step} fenced: this rank was cut off, paused or interrupted, and the job may have gone on; \
          it must recover and acknowledge, or resync"
@@ -360,7 +360,7 @@ pub enum Cause {
     /// A rank's caller made the call when it had not recovered from an earlier one.
     #[error(
         "{0} made the call before it had recovered; if ranks have made different numbers of calls and \
-         mean to start again together, they must resync"
+         mean to start again together, they must resync with their step"
     )]
     OutOfStep(FailedRank),
     /// A rank's caller went on after [`Error::Fenced`] without having learnt how those calls ended.

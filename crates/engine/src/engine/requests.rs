@@ -249,6 +249,7 @@ impl Engine {
     }
 
     /// Says how each fenced call ended, and lets collectives run again. If that is not known, they stay fenced.
+    /// If one committed, they need a [step](Request::ResyncAt).
     pub fn acknowledge(&mut self, group: GroupId) -> Result<Vec<FencedCall>, Error> {
         let parent = self.groups.get(group).and_then(Group::unsettled_parent);
         let known = parent.and_then(|it| self.groups.fetch(it, &mut self.effects)?.fenced_calls());
@@ -257,7 +258,9 @@ impl Engine {
             .zip(known)
             .into_iter()
             .for_each(|(it, known)| it.settle_by(&known));
-        self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)
+        let calls = self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)?;
+        self.note_acknowledged(group, &calls);
+        Ok(calls)
     }
 
     /// Counts among the fenced calls one that has ended, but whose caller may not have heard how.

@@ -4,6 +4,7 @@
 //! the same call, and repeat or skip alike. An error may also make a caller repeat or skip its
 //! messages, and its calls on other communicators, whose peers have had no such error. Nothing
 //! tells that from a retry of the failed call alone, so those calls wait until all give one step.
+//! So do all its calls once it may have been stopped by another call than its peers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::unheard::{Target, Unheard};
 use crate::entry::encode;
 use crate::group::Group;
 use crate::views::Standing;
-use crate::{Cause, Completion, Done, Error, GroupId, Request, StreamEnd, Ticket};
+use crate::{Cause, Completion, Done, Error, FencedCall, GroupId, Request, StreamEnd, Ticket};
 
 /// For how long the first messages after a resync stay here, if the caller may be about to hear an
 /// older error. A peer that took one would start calls which the next resync fails, and so on.
@@ -78,6 +79,7 @@ pub(super) struct Usage {
     messaged: Option<BTreeSet<GroupId>>,
     /// Whether it has heard one since the job's last resync.
     has_erred: bool,
+    retry: Retry,
     pub unheard: Unheard,
     /// Until when messages are [held](HOLD).
     held_until: Time,
@@ -116,6 +118,17 @@ enum Used {
     More,
 }
 
+/// How far the caller has gone from an error, with no collective or resync to show that all did.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Retry {
+    #[default]
+    None,
+    Stopped,
+    Rejoining,
+    /// It has begun again, with this request. A peer that is still in a resync has not.
+    Begun(Ticket),
+}
+
 impl Used {
     fn is_within(self, origin: GroupId) -> bool {
         self == Self::Nothing || self == Self::Only(origin)
@@ -150,6 +163,11 @@ impl Engine {
             }
         }
         self.usage.open.insert(ticket, (id, request.stream()));
+        self.usage.retry = match (self.usage.retry, request) {
+            (Retry::Stopped, Request::Join | Request::Resync) => Retry::Rejoining,
+            (Retry::Rejoining, Request::Collective(..)) => Retry::Begun(ticket),
+            (retry, _) => retry,
+        };
         if let Request::Join | Request::ResyncAt(_) | Request::Shrink { .. } = request {
             return;
         }
@@ -176,7 +194,9 @@ impl Engine {
             self.follow_lost_places(request.stream().is_none().then_some(origin));
         }
         match (request, self.usage.used.is_within(origin)) {
-            (Request::Resync, true) if self.usage.unproven.is_none() => {}
+            (Request::Resync, true)
+                if self.usage.unproven.is_none()
+                    && !matches!(self.usage.retry, Retry::Begun(_)) => {}
             (Request::Resync, _) => {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step())
             }
@@ -210,6 +230,9 @@ impl Engine {
             self.usage.unheard.forget(|_| ticket.is_none());
             return;
         }
+        if self.usage.retry == Retry::None {
+            self.usage.retry = Retry::Stopped;
+        }
         // A resync has put the members at one place whichever calls each had made, so an error
         // from before it need not stop them all. Their next collectives show whether it has.
         let is_old = ticket.is_some_and(|it| it.0 <= self.usage.resynced_after);
@@ -222,6 +245,14 @@ impl Engine {
             let so_far = encode(&(self.usage.preface.map(|it| it.1), hearing));
             let preface = (self.shrinks.origin_of(group), self.config.key.tag("heard", &[&so_far]));
             (self.usage.unproven, self.usage.preface) = (hearing, Some(preface));
+        }
+    }
+
+    /// A call that raised here and committed has stopped this caller alone. The others were stopped
+    /// by a later one, so a loop that repeats or skips its step would come to another place.
+    pub(super) fn note_acknowledged(&mut self, id: GroupId, calls: &[FencedCall]) {
+        if !self.config.retry_in_place && calls.iter().any(|it| it.committed == Some(true)) {
+            self.require_steps(id, false);
         }
     }
 
@@ -249,6 +280,9 @@ impl Engine {
         // Collectives end in order, so the caller has gone on from those that had failed.
         if let (Ok(Done::Finished), None) = (result, target.1) {
             self.usage.unheard.forget(|it| it == target);
+            if matches!(self.usage.retry, Retry::Begun(first) if first.0 <= ticket.0) {
+                self.usage.retry = Retry::None;
+            }
         }
         match *result {
             Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
@@ -309,6 +343,7 @@ impl Engine {
         self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
             self.usage.steps.remove(&id);
+            self.usage.retry = Retry::None;
             self.forget_lost_messages(id);
             if origin == GroupId::WORLD {
                 (self.usage.used, self.usage.has_erred) = (Used::Nothing, false);

@@ -95,6 +95,8 @@ struct Handover {
     /// The highest step that a resync has shown until then, and the caller's latest.
     highest: Option<u64>,
     given: Option<u64>,
+    /// The step on which all agreed before its first call, if no mismatch had come first.
+    unmoved: Option<u64>,
 }
 
 impl Views {

@@ -158,5 +158,7 @@ fn a_caller_that_gives_up_after_its_vote_has_left_is_told_that_the_call_committe
     job.join(WORLD, &job.ranks());
     let committed = FencedCall { place: 20, step: 20, committed: Some(true) };
     assert_eq!(job.engine(2).acknowledge(WORLD), Ok(vec![committed]));
+    let ranks = job.ranks();
+    crate::shrinks::resync(&mut job, WORLD, &ranks);
     assert_recovers(&mut job);
 }

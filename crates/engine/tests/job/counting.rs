@@ -25,6 +25,17 @@ pub fn assert_fails(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
     }
 }
 
+/// Both of these requests are refused, and the ranks go on once they have given a step.
+#[track_caller]
+pub fn assert_only_a_step_goes_on(job: &mut Job, requests: [(Rank, Ticket); 2]) {
+    for ticket in requests {
+        assert_eq!(job.wait(ticket).result, Err(Error::ResyncNeeded));
+    }
+    let [first, second] = [0, 1].map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0)));
+    assert_eq!(job.wait(first).result.unwrap(), job.wait(second).result.unwrap());
+    assert_in_step(job, WORLD);
+}
+
 #[track_caller]
 pub fn assert_in_step(job: &mut Job, group: GroupId) {
     for ticket in [0, 1].map(|rank| add(job, rank, group, 10)) {
@@ -125,10 +136,8 @@ fn batches_that_are_retried_out_of_step_fail_until_all_resync() {
     );
 
     job.run_for(MOMENT);
-    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
-        job.wait(ticket).result.unwrap();
-    }
-    assert_in_step(&mut job, WORLD);
+    let resyncs = [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync));
+    assert_only_a_step_goes_on(&mut job, resyncs);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use graywire_engine::{Cause, Error, Event, FencedCall, Request};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
+use crate::counting::{
+    MOMENT, WORLD, add, assert_fails, assert_in_step, assert_only_a_step_goes_on,
+};
 use crate::harness::{Job, buffers, call, on_both_paths};
 
 #[track_caller]
@@ -15,7 +17,10 @@ fn assert_fenced(job: &mut Job, rank: Rank) {
 
 /// Rank 1 has given up on two calls. It had voted for the first, which is OK on rank 0, and the second has failed.
 fn one_committed_and_one_failed() -> Job {
-    let mut job = Job::new(1, 2);
+    split(Job::new(1, 2))
+}
+
+fn split(mut job: Job) -> Job {
     let first = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
     while job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
         job.run_for(MOMENT / 1000);
@@ -39,16 +44,31 @@ fn ended(place: u64, committed: bool) -> FencedCall {
 #[test]
 fn recovery_says_how_each_fenced_call_ended() {
     on_both_paths(|| {
-        let mut job = one_committed_and_one_failed();
+        let mut job = split(Job::retrying_in_place(1, 2));
         assert_eq!(job.engine(1).acknowledge(WORLD), Ok(vec![ended(0, true), ended(1, false)]));
         assert_in_step(&mut job, WORLD);
     });
 }
 
 #[test]
-fn calls_are_counted_and_fenced_until_that_is_acknowledged() {
+fn after_a_fenced_call_that_committed_no_call_runs_until_all_give_a_step() {
     on_both_paths(|| {
         let mut job = one_committed_and_one_failed();
+        assert_eq!(job.engine(1).acknowledge(WORLD), Ok(vec![ended(0, true), ended(1, false)]));
+        assert!(job.engine(1).must_resync(WORLD));
+        for ticket in [0, 1].map(|rank| add(&mut job, rank, WORLD, 1)) {
+            assert!(matches!(job.wait(ticket).result, Err(Error::Failed { .. })));
+        }
+        job.join(WORLD, &[0, 1]);
+        let retries = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
+        assert_only_a_step_goes_on(&mut job, retries);
+    });
+}
+
+#[test]
+fn calls_are_counted_and_fenced_until_that_is_acknowledged() {
+    on_both_paths(|| {
+        let mut job = split(Job::retrying_in_place(1, 2));
         assert_fenced(&mut job, 1);
         assert!(
             matches!(assert_fails(&mut job, 0, WORLD), Cause::Unacknowledged(who) if who.rank == 1)
@@ -74,6 +94,10 @@ fn a_resync_needs_no_acknowledgement_but_a_step_if_a_fenced_call_committed() {
         assert_in_step(&mut job, WORLD);
 
         let mut job = one_committed_and_one_failed();
+        job.engine(1).acknowledge(WORLD).unwrap();
+        assert_eq!(resync(&mut job, || Request::Resync), NEEDS_STEP);
+
+        let mut job = split(Job::retrying_in_place(1, 2));
         job.engine(1).acknowledge(WORLD).unwrap();
         assert_eq!(resync(&mut job, || Request::Resync), [Ok(()), Ok(())]);
         assert_in_step(&mut job, WORLD);

@@ -5,7 +5,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
-use crate::shrinks::{assert_outlived, assert_sums, cut_apart, resync, shrink};
+use crate::shrinks::{assert_outlived, assert_sums, cut_apart, move_step, resync, shrink};
 
 /// The `new` processes ask for the shrunk job of these `ranks`, and the rest recover it. It returns what those are told.
 fn recover(
@@ -145,6 +145,7 @@ fn a_claim_that_the_job_has_outgrown_keeps_no_replacement_out() {
     job.store_is_down = false;
     resync(&mut job, first, &ranks);
     assert_sums(&mut job, first, &ranks);
+    move_step(&mut job, first, &ranks);
     job.kill_in_sight_of_all(1);
     job.start(1);
     job.run_for(MOMENT);

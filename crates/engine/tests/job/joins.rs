@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use graywire_engine::{Cause, Done, Error, Request};
 
-use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
+use crate::counting::{
+    MOMENT, WORLD, add, assert_fails, assert_in_step, assert_only_a_step_goes_on,
+};
 use crate::harness::{DEADLINE, Job};
 use crate::settling::empty_broadcast;
 
@@ -29,8 +31,7 @@ fn a_resync_of_a_whole_communicator_fails_the_others_calls_until_they_resync_too
     assert!(!job.has_ended(resync));
 
     let own = job.submit(0, WORLD, Request::Resync);
-    assert_eq!(job.wait(own).result.unwrap(), job.wait(resync).result.unwrap());
-    assert_in_step(&mut job, WORLD);
+    assert_only_a_step_goes_on(&mut job, [own, resync]);
 }
 
 #[test]
@@ -232,8 +233,7 @@ fn a_resync_that_the_others_only_recover_from_backs_off() {
     }
     assert!(rounds < 30, "{rounds}");
     let own = job.submit(0, WORLD, Request::Resync);
-    assert_eq!(job.wait(own).result.unwrap(), job.wait(resync).result.unwrap());
-    assert_in_step(&mut job, WORLD);
+    assert_only_a_step_goes_on(&mut job, [own, resync]);
 }
 
 /// Their timeouts are spread evenly, so that one of them is always in its margin. Each retries at once.

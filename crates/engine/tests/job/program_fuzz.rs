@@ -99,8 +99,8 @@ impl Run {
         let needs_step = caller.groups.iter().any(|it| it.is_none_or(|it| engine.must_resync(it)));
         match (caller.failed.take(), if self.is_careful { 0 } else { self.rng.u32(..5) }) {
             (Some(group), 3) => caller.todo.push_back(Act::Recover(group)),
-            // Ranks that give no step must go on from one place, however many errors each has had.
-            (Some(group), 4) if !self.skips && !self.program.contains(&Act::Wait) => {
+            // Ranks that give no step must not have an earlier step's calls open.
+            (Some(group), 4) if !self.program.contains(&Act::Wait) => {
                 caller.todo.push_back(Act::ResyncWithNoStep(group))
             }
             (None, _) if !needs_step => {}

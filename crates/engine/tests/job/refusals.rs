@@ -5,7 +5,7 @@ use graywire_engine::*;
 use crate::counting::{MOMENT, WORLD, add};
 use crate::harness::{DEADLINE, Job};
 use crate::heard::{ALL, fail, give, open, receive, replace, run, send};
-use crate::shrinks::{assert_sums, resync, shrink};
+use crate::shrinks::{assert_sums, move_step, resync, shrink};
 
 /// A job that has failed, though no caller has heard that.
 fn failed_unheard() -> Job {
@@ -185,14 +185,37 @@ fn known_issue_a_step_that_comes_round_again_is_taken_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "it was not warned")]
-fn known_issue_with_a_constant_step_any_call_passes_for_the_handover() {
+fn with_a_constant_step_no_call_passes_for_the_handover() {
     let mut job = Job::new(3, 1);
     shrink(&mut job, WORLD, &[0]).unwrap();
     resync(&mut job, WORLD, &ALL);
     assert_sums(&mut job, WORLD, &ALL);
     replace(&mut job, 0);
     assert_eq!(give(&mut job, [0; 3])[2], Err(Error::Outlived), "it was not warned");
+}
+
+#[test]
+fn a_step_that_has_moved_since_shows_that_it_was_no_constant() {
+    let mut job = Job::new(3, 1);
+    shrink(&mut job, WORLD, &[0]).unwrap();
+    resync(&mut job, WORLD, &ALL);
+    assert_sums(&mut job, WORLD, &ALL);
+    move_step(&mut job, WORLD, &ALL);
+    replace(&mut job, 0);
+    assert_eq!(give(&mut job, [0; 3])[2], Ok(()));
+}
+
+#[test]
+fn a_message_that_needs_a_step_says_so_though_a_peer_has_ended_the_epoch() {
+    for abandoner in [0, 1] {
+        let mut job = Job::new(3, 1);
+        assert!(give(&mut job, [1, 2, 2])[0].is_err());
+        let now = job.now;
+        job.engine(abandoner).abandon(now, WORLD);
+        job.run_for(MOMENT);
+        assert_eq!(run(&mut job, 0, WORLD, send(1, 5)), Err(Error::ResyncNeeded));
+        assert_eq!(run(&mut job, 1, WORLD, receive()), Err(Error::ResyncNeeded));
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use graywire_wire::Rank;
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
 use crate::shrinks::{
-    ask, assert_sums, regrow_to_without_telling, regrow_without_telling, resync, shrink,
+    ask, assert_sums, move_step, regrow_to_without_telling, regrow_without_telling, resync, shrink,
 };
 
 const WINNERS: [Rank; 2] = [3, 4];
@@ -253,6 +253,7 @@ fn a_replacement_that_reads_late_of_a_winner_does_not_reopen_it_after_a_regrowth
         shrink(&mut job, WORLD, ranks).unwrap();
         resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
         assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+        move_step(&mut job, WORLD, &[0, 1, 2, 3, 4]);
         ranks.iter().for_each(|&rank| job.kill(rank));
         job.run_for(MOMENT);
         let (lost, kept): (Vec<_>, Vec<_>) =

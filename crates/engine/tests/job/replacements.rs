@@ -5,7 +5,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails};
 use crate::harness::{DEADLINE, Job};
-use crate::shrinks::{assert_sums, cut_apart, regrow_without_telling, resync, shrink};
+use crate::shrinks::{assert_sums, cut_apart, move_step, regrow_without_telling, resync, shrink};
 
 const ALL: [Rank; 3] = [0, 1, 2];
 
@@ -194,6 +194,7 @@ fn so_does_a_job_that_grows_whole_after_all_its_first_processes_have_ended() {
         restart(&mut job, &[rank]);
         assert_eq!(shrink(&mut job, WORLD, &[0, 1]), Ok(group));
         assert_needs_step(&mut job, group, &[0, 1]);
+        move_step(&mut job, group, &[0, 1]);
     }
     job.start(2);
     job.run_for(MOMENT);

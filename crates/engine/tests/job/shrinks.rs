@@ -43,8 +43,17 @@ pub fn assert_sums(job: &mut Job, group: GroupId, ranks: &[Rank]) {
 }
 
 pub fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+    resync_at(job, group, ranks, 0);
+}
+
+/// Shows that the step was no constant, and so that the ranks that gave it had the state.
+pub fn move_step(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+    resync_at(job, group, ranks, 1);
+}
+
+fn resync_at(job: &mut Job, group: GroupId, ranks: &[Rank], step: u64) {
     for ticket in
-        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))))
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(step))))
     {
         job.wait(ticket).result.unwrap();
     }
@@ -457,6 +466,7 @@ fn a_replacement_does_not_reopen_a_winner_that_the_job_has_outgrown() {
     shrink(&mut job, WORLD, &[2]).unwrap();
     resync(&mut job, WORLD, &[0, 1, 2]);
     assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    move_step(&mut job, WORLD, &[0, 1, 2]);
     job.kill(2);
     job.start(2);
     assert!(shrink(&mut job, WORLD, &[2]).is_err(), "both go on");

@@ -8,8 +8,8 @@ use graywire_wire::Rank;
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
 use crate::shrinks::{
-    assert_lacks_a_member, assert_outlived, assert_sums, cut_apart, regrow_without_telling, resync,
-    shrink,
+    assert_lacks_a_member, assert_outlived, assert_sums, cut_apart, move_step,
+    regrow_without_telling, resync, shrink,
 };
 
 /// Kills a member of the shrunk job, and says whether its replacement gets in.
@@ -72,9 +72,11 @@ fn replacements_alone_do_not_go_on_beside_a_rank_that_saw_only_exits() {
 fn replacements_alone_go_on_once_the_ranks_that_were_left_out_have_answered() {
     let (mut job, group) = job_without_a_silent_rank();
     assert!(replace(&mut job, 0, group, &[0, 1]));
+    move_step(&mut job, group, &[0, 1]);
     job.cut.clear();
     job.set_paused(2, false);
     assert!(replace(&mut job, 1, group, &[0, 1]));
+    move_step(&mut job, group, &[0, 1]);
     assert_sums(&mut job, group, &[0, 1]);
     job.kill(0);
     let smaller = shrink(&mut job, group, &[1]).unwrap();

@@ -15,9 +15,9 @@ use crate::{Engine, Error, GroupId, Ticket};
 
 impl Handover {
     /// A call may have been made only to choose who sends the state. The caller's step tells: one
-    /// that is lower than it came with is not that of its old state.
+    /// that is lower than it came with is not that of its old state. A constant tells nothing.
     fn is_pending(&self) -> bool {
-        !self.has_called || (self.own..self.highest).contains(&self.given)
+        !self.has_called || (self.own..self.highest).contains(&self.given) || self.unmoved.is_some()
     }
 }
 
@@ -69,11 +69,12 @@ impl Engine {
             }));
             self.views.handovers.remove(&origin);
             if !holders.is_empty() {
-                let (begun_after, (has_called, own, highest, given)) =
+                let (begun_after, (has_called, own, highest, unmoved)) =
                     (self.next_ticket, Default::default());
+                let given = self.usage.step_of(view.group(origin));
                 self.views.handovers.insert(
                     origin,
-                    Handover { holders, begun_after, has_called, own, highest, given },
+                    Handover { holders, begun_after, has_called, own, highest, given, unmoved },
                 );
             }
         }
@@ -91,7 +92,9 @@ impl Engine {
         let origin = self.shrinks.origin_of(id);
         let Some(handover) = self.views.handovers.get_mut(&origin) else { return };
         handover.given = Some(step);
-        if handover.highest.is_some_and(|it| it < step) {
+        if handover.highest.is_some_and(|it| it < step)
+            || handover.unmoved.is_some_and(|it| it != step)
+        {
             self.views.handovers.remove(&origin);
         }
     }
@@ -104,6 +107,7 @@ impl Engine {
         for origin in [GroupId::WORLD, self.shrinks.origin_of(id)] {
             let handover = self.views.handovers.get_mut(&origin);
             if let Some(it) = handover.filter(|it| !it.has_called && it.begun_after < ticket.0) {
+                it.unmoved = it.given.filter(|_| it.highest.is_none());
                 (it.has_called, it.highest) = (true, it.highest.min(it.given));
             }
         }
