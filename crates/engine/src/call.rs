@@ -226,7 +226,7 @@ pub enum Error {
     ResyncNeeded,
     /// The members gave different steps in a resync. All of them are told the same.
     #[error(
-        "the ranks are at different steps, from {lowest} to {highest}; those that are behind must \
+        "the ranks are at different steps, from {lowest} to {highest}; those that are behind, or were left out, must \
          take their state from member {leader}, or all go back to a checkpoint, and every member \
          must call `resync(step)` again with one step (`graywire.torch.recover(step)` under PyTorch)"
     )]

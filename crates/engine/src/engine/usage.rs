@@ -105,7 +105,14 @@ impl Usage {
 
     /// Adds why the caller makes this join.
     pub fn explain(&self, id: GroupId, has_echo: bool, standing: Standing) -> Standing {
-        Standing { has_echo, is_reopened: self.reopened.contains(&id), ..standing }
+        // A caller that echoes has been told of the fork, and is about to send its state.
+        let has_forked = standing.has_forked && !has_echo;
+        let is_reopened = self.reopened.contains(&id);
+        Standing { has_echo, is_reopened, has_forked, have_all_forked: has_forked, ..standing }
+    }
+
+    pub fn has_ever_erred(&self) -> bool {
+        self.messaged.is_some()
     }
 }
 
@@ -288,7 +295,10 @@ impl Engine {
             Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
                 self.usage.steps.entry(id).and_modify(|it| it.1 = Some(highest));
             }
-            Ok(Done::Finished | Done::Received(_)) => self.note_handover_call(id, *ticket),
+            Ok(Done::Finished | Done::Received(_)) => {
+                self.note_handover_call(id, *ticket);
+                self.note_work(id);
+            }
             _ => {}
         }
         Some(target)

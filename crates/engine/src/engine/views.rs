@@ -11,6 +11,7 @@
 mod answers;
 mod ballots;
 mod doubles;
+mod forks;
 mod outlived;
 mod petition;
 mod standoffs;
@@ -24,6 +25,7 @@ use graywire_wire::{Rank, Time};
 
 use self::answers::Held;
 use self::ballots::Term;
+use self::forks::Fork;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
 use super::Engine;
@@ -54,6 +56,7 @@ pub(super) struct Views {
     first_outlook: Option<Outlook>,
     /// By the origins whose state the caller may have yet to be given.
     handovers: BTreeMap<GroupId, Handover>,
+    forks: BTreeMap<GroupId, Fork>,
     standoff: Option<Standoff>,
     /// Whether the requests that wait must be looked at again.
     has_news: bool,
@@ -83,8 +86,10 @@ struct Standoff {
     in_job: BTreeSet<Rank>,
 }
 
-/// The state that a process lacks as it joins the members of a shrunk communicator.
+/// The state that a process lacks as it joins a communicator's members.
 struct Handover {
+    /// Whether they are those of a shrunk one. If not, new processes may start it afresh.
+    is_shrunk: bool,
     /// The ranks and incarnations of the processes that may have the state.
     holders: Vec<(Rank, u32)>,
     /// The last request before the join. Only a later one can have brought the state.
@@ -115,6 +120,7 @@ impl Views {
             outlooks,
             first_outlook: None,
             handovers: BTreeMap::new(),
+            forks: BTreeMap::new(),
             standoff: None,
             has_news: false,
             has_bar_moved: false,
@@ -211,7 +217,8 @@ impl Engine {
             false => view.roster(origin).map_or(ViewId::FIRST, |it| it.changed_in),
         };
         let told_in = self.told_in(origin).unwrap_or_default();
-        Standing { view, is_asking, told_in, ..Standing::default() }
+        let has_forked = self.has_forked(origin);
+        Standing { view, is_asking, told_in, has_forked, ..Standing::default() }
     }
 
     /// The last view in which the caller has had its part in one of the `origin`'s communicators.

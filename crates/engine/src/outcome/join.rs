@@ -32,7 +32,7 @@ pub enum Agreement {
     Agreed,
     /// Some caller's place is unknown, and not all have given a step.
     Unknown,
-    /// They have given different steps.
+    /// They have given different steps, or steps of different histories.
     Differs {
         /// The lowest of the steps.
         lowest: u64,
@@ -97,7 +97,7 @@ pub struct Ballot {
     resyncs: bool,
     /// The lowest step, if all have given one.
     lowest: Option<u64>,
-    /// The highest step, and the first member to give it.
+    /// The highest step, and the first member to give it. If some have forked, only they count.
     highest: Option<(u64, Reverse<Member>)>,
     /// The latest join that any knows to have committed.
     latest: Option<Start>,
@@ -138,7 +138,11 @@ impl Ballot {
             collectives: self.collectives.max(other.collectives),
             resyncs: self.resyncs && other.resyncs,
             lowest: self.lowest.min(other.lowest),
-            highest: self.highest.max(other.highest),
+            highest: Ord::max(
+                (self.standing.has_forked, self.highest),
+                (other.standing.has_forked, other.highest),
+            )
+            .1,
             latest: self.latest.max(other.latest),
             unheard_from: self.unheard_from.min(other.unheard_from),
             standing: self.standing.merge(other.standing),
@@ -175,8 +179,11 @@ impl Ballot {
 
     fn agreement(self) -> Agreement {
         let is_adrift = self.is_adrift || self.has_newcomer && self.calls.is_some();
+        let is_one_history = self.standing.has_forked == self.standing.have_all_forked;
         match (self.lowest, self.highest.filter(|_| self.resyncs)) {
-            (Some(lowest), Some((highest, _))) if lowest == highest => Agreement::Agreed,
+            (Some(lowest), Some((highest, _))) if lowest == highest && is_one_history => {
+                Agreement::Agreed
+            }
             (Some(lowest), Some((highest, Reverse(leader)))) => {
                 Agreement::Differs { lowest, highest, leader }
             }

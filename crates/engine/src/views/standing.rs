@@ -24,6 +24,10 @@ pub struct Standing {
     pub(crate) has_echo: bool,
     /// Whether every member has just opened the communicator, in a parent that needs no step.
     pub(crate) is_reopened: bool,
+    /// Whether a member's step is of a history that it has made without some of the others, and
+    /// whether every member's is.
+    pub(crate) has_forked: bool,
+    pub(crate) have_all_forked: bool,
 }
 
 /// It takes one byte in a job whose members have never changed, or had an error.
@@ -32,11 +36,15 @@ enum Wire {
     First,
     FirstWithResync,
     Later(ViewId, ViewId, [bool; 4]),
+    Forked(ViewId, ViewId, [bool; 4], bool),
 }
 
 impl From<Standing> for Wire {
     fn from(it: Standing) -> Self {
         match (it.view, it.told_in, [it.has_resync, it.is_asking, it.has_echo, it.is_reopened]) {
+            (view, told_in, flags) if it.has_forked => {
+                Self::Forked(view, told_in, flags, it.have_all_forked)
+            }
             (ViewId::FIRST, ViewId::FIRST, [false, false, false, false]) => Self::First,
             (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]) => Self::FirstWithResync,
             (view, told_in, flags) => Self::Later(view, told_in, flags),
@@ -46,12 +54,25 @@ impl From<Standing> for Wire {
 
 impl From<Wire> for Standing {
     fn from(wire: Wire) -> Self {
+        let has_forked = matches!(wire, Wire::Forked(..));
+        let have_all_forked = matches!(wire, Wire::Forked(.., true));
         let (view, told_in, [has_resync, is_asking, has_echo, is_reopened]) = match wire {
             Wire::First => (ViewId::FIRST, ViewId::FIRST, [false; 4]),
             Wire::FirstWithResync => (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]),
-            Wire::Later(view, told_in, flags) => (view, told_in, flags),
+            Wire::Later(view, told_in, flags) | Wire::Forked(view, told_in, flags, _) => {
+                (view, told_in, flags)
+            }
         };
-        Self { view, is_asking, told_in, has_resync, has_echo, is_reopened }
+        Self {
+            view,
+            is_asking,
+            told_in,
+            has_resync,
+            has_echo,
+            is_reopened,
+            has_forked,
+            have_all_forked,
+        }
     }
 }
 
@@ -62,6 +83,8 @@ impl Standing {
             has_resync: self.has_resync || other.has_resync,
             has_echo: self.has_echo || other.has_echo,
             is_reopened: self.is_reopened && other.is_reopened,
+            has_forked: self.has_forked || other.has_forked,
+            have_all_forked: self.have_all_forked && other.have_all_forked,
             ..self.max(other)
         }
     }

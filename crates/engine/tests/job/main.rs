@@ -19,6 +19,7 @@ mod forks;
 mod forsaken;
 mod harness;
 mod heard;
+mod histories;
 mod hurry;
 mod impasses;
 mod inheritance;

@@ -58,10 +58,9 @@ impl Engine {
     /// Comes before the caller is told of this join.
     pub(super) fn follow_handover(&mut self, origin: GroupId, start: Start) {
         let (view, told_in) = (&self.views.view, self.told_in(origin));
-        let roster = view.roster(origin).filter(|it| {
-            it.group != origin || told_in.is_some_and(|told_in| told_in < it.shrunk_in)
-        });
-        if let Some(roster) = roster.filter(|_| !self.has_state(origin)) {
+        if let Some(roster) = view.roster(origin).filter(|_| !self.has_state(origin)) {
+            let is_shrunk =
+                roster.group != origin || told_in.is_some_and(|it| it < roster.shrunk_in);
             let own = view.since(origin, self.config.rank, self.config.incarnation);
             let holders = Vec::from_iter(roster.members().filter(|&(rank, incarnation)| {
                 view.since(origin, rank, incarnation) < own
@@ -74,7 +73,16 @@ impl Engine {
                 let given = self.usage.step_of(view.group(origin));
                 self.views.handovers.insert(
                     origin,
-                    Handover { holders, begun_after, has_called, own, highest, given, unmoved },
+                    Handover {
+                        is_shrunk,
+                        holders,
+                        begun_after,
+                        has_called,
+                        own,
+                        highest,
+                        given,
+                        unmoved,
+                    },
                 );
             }
         }
@@ -90,6 +98,7 @@ impl Engine {
     /// Comes before a resync at this `step` is checked.
     pub(in crate::engine) fn note_handover_step(&mut self, id: GroupId, step: u64) {
         let origin = self.shrinks.origin_of(id);
+        self.note_fork_step(id, step);
         let Some(handover) = self.views.handovers.get_mut(&origin) else { return };
         handover.given = Some(step);
         if handover.highest.is_some_and(|it| it < step)
@@ -135,6 +144,7 @@ impl Engine {
         // It knows that it was behind, and has shrunk away the last that were not.
         if let Some(it) = handover.filter(|it| it.own < it.highest && !is_out(self.config.rank))
             && it.holders.iter().all(|&it| is_out(it.0) || self.has_successor(it))
+            && (it.is_shrunk || it.holders.iter().any(|it| is_out(it.0)))
         {
             return !self.is_superseded();
         }
@@ -153,7 +163,9 @@ impl Engine {
         let has_made_way = |it: (Rank, u32)| is_replaced(it.0) && self.has_successor(it);
         let mut rosters = self.views.possible().filter_map(|it| it.roster(origin));
         rosters.any(|it| it.members().all(has_made_way))
-            || handover.is_some_and(|it| it.holders.iter().all(|&it| self.has_successor(it)))
+            || handover.is_some_and(|it| {
+                it.is_shrunk && it.holders.iter().all(|&it| self.has_successor(it))
+            })
             || self.may_have_chosen(quorum, is_replaced)
     }
 }

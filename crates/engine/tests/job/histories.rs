@@ -1,0 +1,71 @@
+//! Ranks that have worked apart do not have one state, whatever steps they give.
+
+use graywire_engine::*;
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD};
+use crate::harness::Job;
+use crate::heard::{ALL, fail, give, replace};
+use crate::shrinks::{assert_sums, shrink};
+
+/// Step 10 has failed on `members`, who have repeated it by themselves.
+fn repeated_by(members: [Rank; 2]) -> Job {
+    let mut job = Job::new(3, 1);
+    fail(&mut job, &members);
+    let pair = shrink(&mut job, WORLD, &members).unwrap();
+    for ticket in members.map(|it| job.submit(it, pair, Request::ResyncAt(10))) {
+        job.wait(ticket).result.unwrap();
+    }
+    assert_sums(&mut job, pair, &members);
+    job
+}
+
+fn mismatch(lowest: u64, highest: u64, leader: Rank) -> [Result<(), Error>; 3] {
+    ALL.map(|_| Err(Error::StepMismatch { lowest, highest, leader }))
+}
+
+#[test]
+fn a_rank_that_was_left_out_takes_the_members_state_whatever_its_step() {
+    for (out, members) in [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])] {
+        for own in [10, 11, 12] {
+            let mut job = repeated_by(members);
+            let steps = ALL.map(|it| if it == out { own } else { 11 });
+            assert_eq!(give(&mut job, steps), mismatch(own.min(11), 11, members[0]));
+            assert_eq!(give(&mut job, [11; 3]), ALL.map(|_| Ok(())));
+            assert_sums(&mut job, WORLD, &ALL);
+        }
+    }
+}
+
+#[test]
+fn it_does_so_again_if_the_copy_may_have_failed_but_not_once_the_step_has_moved() {
+    let mut job = repeated_by([1, 2]);
+    for _ in 0..2 {
+        assert_eq!(give(&mut job, [11; 3]), mismatch(11, 11, 1));
+        assert_eq!(give(&mut job, [11; 3]), ALL.map(|_| Ok(())));
+        assert_sums(&mut job, WORLD, &ALL);
+    }
+    assert_eq!(give(&mut job, [12; 3]), ALL.map(|_| Ok(())));
+}
+
+#[test]
+fn a_constant_step_still_agrees() {
+    assert_eq!(give(&mut repeated_by([1, 2]), [10; 3]), ALL.map(|_| Ok(())));
+}
+
+#[test]
+fn replacements_that_shrink_away_the_only_holder_of_the_state_are_warned() {
+    for has_state in [false, true] {
+        let mut job = Job::new(3, 1);
+        [1, 2].into_iter().for_each(|it| replace(&mut job, it));
+        assert_eq!(give(&mut job, [41, 0, 0]), mismatch(0, 41, 0));
+        assert_eq!(give(&mut job, [41; 3]), ALL.map(|_| Ok(())));
+        if has_state {
+            assert_sums(&mut job, WORLD, &ALL);
+        }
+        job.set_paused(0, true);
+        job.run_for(MOMENT);
+        let pair = shrink(&mut job, WORLD, &[1, 2]);
+        assert_eq!(pair.as_ref().err(), (!has_state).then_some(&Error::Outlived));
+    }
+}
