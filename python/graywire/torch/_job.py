@@ -409,7 +409,8 @@ def start_job(
                 error.fail_next_start()
             raise
         variables |= rendezvous.variables()
-    lineage = None if is_apart else f"PyTorch {os.environ.get('GRAYWIRE_LAUNCH', '')}"
+    names = [os.environ.get(f"GRAYWIRE_{it}", "") for it in ("LAUNCH", "ATTEMPT")]
+    lineage = None if is_apart else f"PyTorch {names}"
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
         settings, venue = {**os.environ, **variables}, rendezvous.venue if rendezvous else None
