@@ -31,6 +31,7 @@ A detour keeps some of its route's next hops, and at least one. The daemons' nex
 - **Warnings must be exact.** The Bloom filter's false members did no harm for a second. For good, a leaf of 3,000 prefixes would fill it and empty a whole spine, and since warnings are now passed on, two full filters would keep each other full.
   So they are a list of hashes of 56 bits, sent in pages that each replace a range. A lost page costs one turn.
 - **Warnings must say how bad.** Otherwise a leaf could not choose between its own gray link and a dead one beyond the other spine.
+- **Half of the cables is the wrong count for a warning.** On FRR, in three tiers, a leaf had two cables to one spine and one to another. It kept a cable to the first in spite of its warning. My drawn fabrics had all been even.
 - **One refused detour must not remove the rest,** as the shell did after any error.
 
 ## Where no agent answers

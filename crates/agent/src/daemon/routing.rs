@@ -20,6 +20,7 @@ impl Daemon {
             is_testing: it.interface.is_testing,
             loss_ppm: it.told.map(|(fault, _)| fault.loss_ppm),
             is_alone: it.trial.is_alone(),
+            neighbour: it.port.neighbour().map(|it| it.agent),
             warnings: it.handles.warnings.clone(),
         }));
     }

@@ -181,6 +181,7 @@ impl Fabric {
                 is_testing: false,
                 loss_ppm: if cable.is_in { cable.loss_ppm } else { Some(1_000_000) },
                 is_alone,
+                neighbour: (!is_alone).then_some(self.far_end(router, index) as u32),
                 warnings: heard.cloned().unwrap_or_default(),
             }
         }));

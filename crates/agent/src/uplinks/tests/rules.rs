@@ -130,3 +130,21 @@ fn agents_of_7b8df9d9_and_c39960d5_understand_its_queries_and_it_theirs() {
         assert_eq!(Message::open(&packet, key), Some(Message::Query(expected)));
     }
 }
+
+#[test]
+fn a_spine_that_has_warned_is_left_though_it_has_most_of_a_leafs_cables() {
+    let mut fabric = Fabric::new(1, 2, 2, 2, false);
+    // Leaf 1's two cables to spine 0, and one of leaf 0's two to spine 1.
+    (fabric.cables[2].loss_ppm, fabric.cables[3].loss_ppm) = (GRAY, GRAY);
+    fabric.cables[4].is_in = false;
+    settle(&mut fabric);
+    assert_eq!(fabric.next_hops(0, prefix(10, 1, 24)), [5]);
+}
+
+#[test]
+fn a_leaf_that_is_gray_on_most_uplinks_is_still_reached_by_half_of_them() {
+    let mut fabric = Fabric::new(1, 2, 4, 1, false);
+    [1, 3, 5].into_iter().for_each(|it| fabric.cables[it].loss_ppm = GRAY);
+    settle(&mut fabric);
+    assert_eq!(fabric.next_hops(0, prefix(10, 1, 24)).len(), 2);
+}
