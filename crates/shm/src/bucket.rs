@@ -10,9 +10,11 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_engine::{Buffers, Pieces};
@@ -27,6 +29,7 @@ use super::heap::{SharedHeap, WeakHeap};
 use super::mapping::Mapping;
 
 mod block;
+mod fitness;
 mod fork;
 mod kept;
 mod pages;
@@ -59,13 +62,15 @@ struct View {
 
 impl Buckets {
     pub fn new(heap: &SharedHeap) -> Self {
-        let stock = ProcessLocal::new(Arc::default());
+        let stock = ProcessLocal::new(Arc::<Stock>::default());
+        let swept = Arc::downgrade(&stock);
+        heap.before_sweep(move || swept.upgrade().iter().for_each(|it| it.sweep()));
         Self { heap: heap.downgrade(), stock, known: Mutex::default() }
     }
 
     /// `None` if ordinary memory would do as well, or if the heap has no room.
     pub fn allocate(&self, bytes: usize) -> Option<Bucket> {
-        let heap = self.heap.upgrade().filter(|it| bytes >= LEAST_BYTES && !it.is_retired())?;
+        let heap = self.open_heap().filter(|_| bytes >= LEAST_BYTES)?;
         let (block, place) = (self.stock.take(&heap, bytes)?, Mapping::private(bytes).ok()?);
         block.attach(&place).ok()?;
         block::populate(&place);
@@ -78,10 +83,11 @@ impl Buckets {
         Some(Bucket(ProcessLocal::new(pages)))
     }
 
-    /// `None` unless `input` lies in a bucket that is attached, or can be. It may copy the input
-    /// once, so it is for the caller's thread. Nothing may write the input until its call has ended.
-    pub fn lend(&self, input: &[u8]) -> Option<LentInput> {
-        let heap = (input.len() >= LEAST_BYTES).then(|| self.heap.upgrade())??;
+    /// `None` unless `input` lies in a bucket that is attached, or can be. That takes a copy of the
+    /// input, for `patience` at most, so it is for the caller's thread. Nothing may write the input
+    /// until its call has ended.
+    pub fn lend(&self, input: &[u8], patience: Duration) -> Option<LentInput> {
+        let heap = (input.len() >= LEAST_BYTES).then(|| self.open_heap())??;
         self.stock.reclaim();
         let address = input.as_ptr().addr();
         let (start, pages) = (self.known.lock().range(..=address).next_back())
@@ -90,7 +96,7 @@ impl Buckets {
         let keeper = std::mem::take(&mut *pages.keeper.lock());
         // Another thread may be writing any part that this call does not have.
         if range.len() == pages.place.bytes() {
-            self.attach_again(&heap, &pages, input);
+            self.attach_again(&heap, &pages, input, patience);
         }
         let backing = pages.backing.lock();
         let view = backing.is_attached.then(|| View { block: backing.block.clone(), range });
@@ -98,9 +104,19 @@ impl Buckets {
         Some(LentInput { bytes: Bytes::from_owner(view?), pages, keeper })
     }
 
+    fn open_heap(&self) -> Option<SharedHeap> {
+        self.heap.upgrade().filter(|it| !it.is_retired())
+    }
+
     /// Copies the `contents` of a detached bucket to its block, once that has no readers. A block that
     /// a child may have is left to it. No lock is held meanwhile, since the engine's thread may need it.
-    fn attach_again(&self, heap: &SharedHeap, pages: &Pages, contents: &[u8]) -> Option<()> {
+    fn attach_again(
+        &self,
+        heap: &SharedHeap,
+        pages: &Pages,
+        contents: &[u8],
+        patience: Duration,
+    ) -> Option<()> {
         let backing = pages.backing.lock();
         let old = (!backing.is_attached).then_some(&backing.block)?;
         let own = (!old.is_inherited()).then(|| (backing.has_readers(), old.clone()));
@@ -111,7 +127,7 @@ impl Buckets {
         };
         // SAFETY: the block has no readers. `contents` may show some of its pages, and so may a
         // child that is forked meanwhile, but those are written with what they hold already.
-        unsafe { block.fill(contents) };
+        unsafe { block.fill(contents, patience) }.then_some(())?;
         let _no_fork = fork::exclude();
         let mut backing = pages.backing.lock();
         (!block.is_inherited()).then(|| block.attach(&pages.place).ok())??;
@@ -137,12 +153,20 @@ impl LentInput {
 
     /// Ends a call that has not committed. Its readers keep what they were lent, whatever the
     /// caller writes next.
+    ///
+    /// If the kernel refuses that, the process ends, which leaves the block as it is.
     pub fn withdraw(self) {
         let Self { pages, bytes, .. } = self;
         drop(bytes);
         let mut backing = pages.backing.lock();
-        if backing.has_readers() {
-            backing.detach(&pages.place).expect("a mapping can be replaced by one of its size");
+        if backing.has_readers()
+            && let Err(error) = backing.detach(&pages.place)
+        {
+            let _ = writeln!(
+                std::io::stderr(),
+                "graywire: a bucket that another rank may be summing cannot be given back: {error}"
+            );
+            std::process::abort();
         }
     }
 }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use graywire_engine::{Block, Heap};
@@ -61,6 +61,8 @@ struct Space {
     frontier: Mutex<usize>,
     /// Whether blocks are no longer freed.
     is_retired: AtomicBool,
+    /// Frees the blocks that their holder can free only by looking now and then.
+    before_sweep: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 struct Inner {
@@ -118,6 +120,7 @@ impl SharedHeap {
             windows: Mutex::default(),
             frontier: HEADER_BYTES.into(),
             is_retired: false.into(),
+            before_sweep: OnceLock::new(),
         };
         let heap = Self::within(Arc::new(space), page_bytes);
         // There is one to spare, for a replacement.
@@ -201,9 +204,15 @@ impl SharedHeap {
         *self.0.adoptable.lock() = Bytes::new();
     }
 
+    /// Has every sweep begin with `free`, which must not keep the heap alive.
+    pub(crate) fn before_sweep(&self, free: impl Fn() + Send + Sync + 'static) {
+        let _ = self.0.space.before_sweep.set(Box::new(free));
+    }
+
     /// Returns the pages of some blocks that have lain unused since the last sweep, and says whether
     /// that was all of them, which ends this sweep.
     pub fn sweep(&self) -> bool {
+        self.0.space.before_sweep.get().inspect(|free| free());
         let mut free_lists = self.0.free_lists.lock();
         let (before, mut swept_bytes) = (free_lists.swept_at, 0);
         while let Some(bytes) = self.0.cool_oldest(&mut free_lists, before) {

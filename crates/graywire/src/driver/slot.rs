@@ -21,6 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use graywire_engine::compute::DeviceMemory;
 use graywire_engine::{Buffers, Delivery, Done, Lookout, Pieces, Request, SharedBuffer, Ticket};
+use graywire_plan::Collective::{AllReduce, ReduceScatter};
 use graywire_shm::bucket::{Buckets, LentInput};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
@@ -29,6 +30,9 @@ use crate::{Error, now};
 
 /// A caller that waits in turns, or polls, is still waiting if it asks again within this time.
 const BETWEEN_POLLS: Duration = Duration::from_secs(2);
+
+/// A bucket that cannot be attached in this part of its call's deadline is staged like other memory.
+const ATTACHING_PART: u32 = 8;
 
 pub type Callback = Box<dyn FnOnce(Result<Done, Error>) + Send>;
 type DeferredCall = Box<dyn FnOnce() + Send>;
@@ -265,15 +269,25 @@ impl Completions {
         (slot, Arc::new(promise))
     }
 
-    /// Makes the two ends of a request, and the request as the engine must be given it.
+    /// Makes the two ends of a request, and the request as the engine must be given it. A bucket
+    /// that is detached may use up a part of the `deadline`.
     pub fn accept(
         self: &Arc<Self>,
         mut request: Request,
         buckets: &Buckets,
+        deadline: Duration,
     ) -> (Arc<CompletionSlot>, Arc<Promise>, Request) {
         let (slot, promise) = self.promise();
+        let lent_input = match &request {
+            Request::Collective(call, buffers)
+                if matches!(call.collective, AllReduce | ReduceScatter) =>
+            {
+                buckets.lend(buffers.input(), deadline / ATTACHING_PART)
+            }
+            _ => None,
+        };
         if let Some(buffers) = request.buffers_mut() {
-            let (lent_input, promise) = (buckets.lend(buffers.input()), promise.clone());
+            let promise = promise.clone();
             *buffers = Box::new(LentBuffers { buffers: Some(take(buffers)), lent_input, promise });
         }
         (slot, promise, request)

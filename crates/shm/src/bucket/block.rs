@@ -9,15 +9,17 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
-use std::ptr::read_volatile;
+use std::ptr::{null_mut, read_volatile};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nix::fcntl::{FcntlArg, fcntl};
 use parking_lot::Mutex;
 
+use super::fitness::is_fit;
 use crate::heap::SharedHeap;
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping, STEP_BYTES, is_resident};
 
@@ -56,7 +58,7 @@ pub struct Block {
 impl Stock {
     /// A block that begins on a huge page's boundary, if it could hold one.
     pub fn take(self: &Arc<Self>, heap: &SharedHeap, bytes: usize) -> Option<Arc<Block>> {
-        heap.file().filter(|_| heap.mapping().bytes() >= LEAST_HEAP_BYTES)?;
+        heap.file().filter(|_| heap.mapping().bytes() >= LEAST_HEAP_BYTES && is_fit())?;
         self.reclaim();
         // The heap begins any block of a bucket's size on a small page. Untouched ones cost nothing.
         let alignment = if bytes < HUGE_PAGE_BYTES { 1 } else { HUGE_PAGE_BYTES };
@@ -71,6 +73,11 @@ impl Stock {
             is_inherited: false.into(),
             is_uncounted: false.into(),
         }))
+    }
+
+    /// Frees all the blocks whose children have gone.
+    pub fn sweep(&self) {
+        self.inherited.lock().retain(Extent::is_viewed);
     }
 
     /// Frees blocks whose children have gone, up to the first that is still held, which goes last.
@@ -118,13 +125,23 @@ impl Block {
         self.is_inherited.store(true, SeqCst);
     }
 
+    /// Says whether it has copied all the `contents`. It gives up after `patience`, and the pages that
+    /// it has touched make the next try quicker.
+    ///
     /// # Safety
     /// Nothing may read a byte that this changes.
-    pub unsafe fn fill(&self, contents: &[u8]) {
+    pub unsafe fn fill(&self, contents: &[u8], patience: Duration) -> bool {
         // SAFETY: the range is this block's own, and the caller vouches for the rest.
         let place = unsafe { self.extent.heap.mapping().write(&self.extent.range) };
-        use_huge_pages(place);
-        graywire_sum::copy_past_cache(place, contents);
+        let began = Instant::now();
+        for (place, contents) in place.chunks_mut(STEP_BYTES).zip(contents.chunks(STEP_BYTES)) {
+            if began.elapsed() >= patience {
+                return false;
+            }
+            use_huge_pages(place);
+            graywire_sum::copy_past_cache(place, contents);
+        }
+        true
     }
 
     /// Maps its own pages at a bucket's `place`, whose contents are the same or do not matter yet.
@@ -144,10 +161,23 @@ impl Block {
             .filter(|it| fcntl(it, FcntlArg::F_OFD_SETLK(&lock)).is_ok());
         self.is_uncounted.store(counted.is_none(), SeqCst);
         let file = counted.as_ref().map_or(file, AsFd::as_fd).as_raw_fd();
-        let flags = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
-        let (to, rights) = (place.base().as_ptr().cast(), libc::PROT_READ | libc::PROT_WRITE);
-        // SAFETY: the addresses are the bucket's own, and their contents stay the same.
-        check(unsafe { libc::mmap(to, range.len(), rights, flags, file, range.start as _) })
+        let (to, bytes) = (place.base().as_ptr(), range.len());
+        let flags = libc::MAP_PRIVATE | libc::MAP_NORESERVE;
+        // Under `mlockall` the kernel would copy every page of a view that was writable from the start.
+        // SAFETY: the kernel picks an unused address for the view. That then takes the bucket's own
+        // addresses, whose contents stay the same.
+        unsafe {
+            let view =
+                libc::mmap(null_mut(), bytes, libc::PROT_NONE, flags, file, range.start as _);
+            check(view)?;
+            libc::munlock(view, bytes);
+            let moving = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+            let moved = match libc::mprotect(view, bytes, libc::PROT_READ | libc::PROT_WRITE) {
+                0 => libc::mremap(view, bytes, bytes, moving, to),
+                _ => libc::MAP_FAILED,
+            };
+            check(moved).inspect_err(|_| _ = libc::munmap(view, bytes))
+        }
     }
 
     /// The heap keeps a freed block's pages for a while, which spares a bucket of every step its page
