@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Callable
 from datetime import timedelta
+from types import FrameType
 from typing import Any
 
 import torch
@@ -48,8 +49,7 @@ class GraywireBackend(Backend):
     def allocate_tensor(self, size: int, dtype: torch.dtype, device: torch.device) -> torch.Tensor:
         # Until then an all-reduce is spared the question.
         self.allreduce = sparing(self.group.allreduce)
-        caller = sys._getframe().f_back
-        if dtype.is_complex and caller and caller.f_globals["__name__"].startswith("torch."):
+        if dtype.is_complex and _is_reducer(sys._getframe().f_back):
             # DDP's reducer needs complex numbers as pairs of reals, and makes only its own memory so.
             size, dtype = 2 * size, dtype.to_real()
         return allocate(self.communicator, size, dtype, device, lasts=True)
@@ -73,6 +73,15 @@ class GraywireBackend(Backend):
         rest = self._derive(self.group, None, ranks, self.group.timeout)
         rest.succeed(self.group)
         return GraywireBackend(rest, self._derive)
+
+
+def _is_reducer(caller: FrameType | None) -> bool:
+    """DDP's reducer asks from C++, so the function of PyTorch's that is running does not."""
+    return (
+        caller is not None
+        and caller.f_globals.get("__name__", "").startswith("torch.")
+        and "allocate_tensor" not in caller.f_code.co_names
+    )
 
 
 def label_shrunk_groups() -> None:

@@ -5,6 +5,7 @@ in the pieces that the server's ranks share, and the future holds a tensor that 
 gradients are written just when and where DDP would have. See ``journal/buckets.md``.
 """
 
+import functools
 import sys
 import weakref
 from collections.abc import Callable
@@ -24,12 +25,13 @@ _BACKWARD = torch.autograd.graph._engine_run_backward.__code__
 _LEAST_BYTES = 512 << 10
 
 #: The memory of the backend's buckets that may gain by this, by address.
-_buckets: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+_buckets: dict[int, weakref.ref[Any]] = {}
 
 
 def note_bucket(memory: Any) -> None:
-    memory.latest = None
-    _buckets[memory.owner.address] = memory
+    memory.latest, address = None, memory.owner.address
+    # A callback that was written in Python would swallow a signal handler's exception.
+    _buckets[address] = weakref.ref(memory, functools.partial(_buckets.pop, address))
 
 
 def sparing(allreduce: Callable[[list[Tensor], Any], Any]) -> Callable[[list[Tensor], Any], Any]:
@@ -43,9 +45,15 @@ def sparing(allreduce: Callable[[list[Tensor], Any], Any]) -> Callable[[list[Ten
         # DDP keeps a sum until it has the next, and never reads that of an unused parameter.
         if latest := memory.latest and memory.latest():
             latest.release()
-        result = _Result(memory, tensors[0])
+        result = _Result(tensors[0])
         memory.latest = weakref.ref(result)
-        work = allreduce(tensors, opts)
+        try:
+            result.kept = memory.owner.keep_next_result()
+            work = allreduce(tensors, opts)
+        except BaseException:
+            # The call may not have started, and the bucket's next must not leave its result here.
+            result.kept = None
+            raise
         work._tensors = [_Sum(result, tensors[0])]
         return work
 
@@ -56,8 +64,9 @@ def _bucket_of(tensors: list[Tensor]) -> Any:
     # With more threads, DDP's own copy is the quicker.
     if len(tensors) != 1 or tensors[0].layout is not torch.strided or torch.get_num_threads() > 1:
         return None
-    memory = _buckets.get(tensors[0].data_ptr())
-    return memory if memory and len(memory) == tensors[0].nbytes else None
+    memory = (held := _buckets.get(tensors[0].data_ptr())) and held()
+    is_whole = memory and len(memory) == tensors[0].nbytes
+    return memory if is_whole and not tensors[0].is_inference() else None
 
 
 def _is_dense(tensor: Tensor) -> bool:
@@ -66,11 +75,13 @@ def _is_dense(tensor: Tensor) -> bool:
 
 
 class _Result:
-    def __init__(self, memory: Any, bucket: Tensor) -> None:
-        self._kept: _native.KeptResult | None = memory.owner.keep_next_result()
+    def __init__(self, bucket: Tensor) -> None:
+        self.kept: _native.KeptResult | None = None
         self._bucket, self._address = bucket, bucket.data_ptr()
         self._copies, self._left = 0, bucket.nbytes
         self._is_in_bucket = False
+        #: The bucket's version when the sums were first read.
+        self._read_at: int | None = None
 
     def copy(self, view: Tensor, to: Tensor) -> bool:
         """Whether it has filled ``to`` with the sums that belong in this view of the bucket."""
@@ -89,19 +100,23 @@ class _Result:
     def settle(self) -> None:
         """Puts the result in the bucket, where the later ones will go at once."""
         self._copy(0, self._bucket)
-        self._kept, self._is_in_bucket = None, True
+        self.kept, self._is_in_bucket = None, True
         _buckets.pop(self._address, None)
 
     def release(self) -> None:
-        self._kept = None
+        self.kept = None
         if self._copies * _LEAST_BYTES > self._bucket.nbytes:
             _buckets.pop(self._address, None)
 
     def _copy(self, start: int, to: Tensor) -> bool:
+        if self._read_at is None:
+            self._read_at = self._bucket._version
+        # DDP has filled the bucket for a later step, and has then skipped its all-reduce.
+        self._is_in_bucket |= self._read_at != self._bucket._version
         if not self._is_in_bucket:
-            if self._kept is None:
+            if self.kept is None:
                 raise RuntimeError("DDP has read a sum again: set DDP_DISABLE_COMM_MEM=1")
-            self._is_in_bucket = not self._kept.copy(start, _native.Memory.of_tensor(to))
+            self._is_in_bucket = not self.kept.copy(start, _native.Memory.of_tensor(to))
         return not self._is_in_bucket
 
 
@@ -115,7 +130,9 @@ class _Sum(Tensor):
 
     def __new__(cls, result: _Result, view: Tensor) -> "_Sum":
         place = view.shape, view.stride(), view.storage_offset()
-        made = Tensor._make_wrapper_subclass(cls, *place, dtype=view.dtype, device=view.device)
+        # A view must be of its base's kind, whichever mode the caller is in.
+        with torch._C._InferenceMode(False):
+            made = Tensor._make_wrapper_subclass(cls, *place, dtype=view.dtype, device=view.device)
         made._result, made._view = result, view
         return made
 
@@ -125,6 +142,8 @@ class _Sum(Tensor):
             whole, *rest = args
             return _Sum(whole._result, func(whole._view, *rest, **kwargs or {}))
         if func is _aten.copy_.default and type(source := args[1]) is _Sum:
+            if not source.numel():
+                return func(args[0], source._view)
             if source._result.copy(source._view, args[0]):
                 return args[0]
             if source._result._is_in_bucket:
@@ -133,5 +152,6 @@ class _Sum(Tensor):
         return func(*args, **kwargs)
 
     def _settled(self) -> Tensor:
-        self._result.settle()
+        if self._view.numel():
+            self._result.settle()
         return self._view
