@@ -6,6 +6,7 @@ may then have a wrong result from a call that succeeded, and nothing may write r
 """
 
 import contextlib
+import dataclasses
 import gc
 import os
 import random
@@ -13,7 +14,7 @@ import signal
 import threading
 import time
 from datetime import timedelta
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
@@ -32,7 +33,8 @@ class Interrupted(Exception):
     pass
 
 
-class Call(NamedTuple):
+@dataclasses.dataclass
+class Call:
     handle: Any
     memory: list
     output: Any
@@ -88,6 +90,7 @@ class Arrays:
     def recover(self):
         """Rank 2 fails the calls, and rank 1 hears of that by another."""
         if self.rank == 2:
+            time.sleep(0.03)
             self.comm.abandon()
         with contextlib.suppress(graywire.StepFailed, graywire.Fenced):
             self.comm.start.barrier().wait()
@@ -126,9 +129,16 @@ class Tensors:
 
     def __init__(self, store=None):
         torch.set_num_threads(1)
+        self.rank, self.landing = int(os.environ["RANK"]), []
         write_back = _tensors.Flat.write_back
-        _tensors.Flat.write_back = lambda flat: (time.sleep(0.03), write_back(flat))
-        self.rank = int(os.environ["RANK"])
+
+        def write_slowly(flat):
+            self.landing.append(flat)
+            time.sleep(0.25 * (self.rank == ENDER and bool(flat._runs)))
+            write_back(flat)
+            self.landing.pop()
+
+        _tensors.Flat.write_back = write_slowly
         if store is None:
             graywire.torch.init_process_group()
             return
@@ -156,8 +166,8 @@ class Tensors:
         }[kind]()
 
     def has_ended(self, _):
-        """To ask would land the result."""
-        return True
+        """To ask the work would land its result."""
+        return not self.landing
 
     def resync(self, step):
         graywire.torch.recover(step)
@@ -224,6 +234,9 @@ def play(caller, ending, step, dice, meeting, readers_pid):
     # Only a reduce-scatter is voted for while its input may still be read, so half begin with one.
     drawn = [("reduce_scatter", "bucket")] * (step % 2 == 0)
     drawn += [(dice.choice(KINDS), dice.choice(caller.MEMORY)) for _ in range(dice.randint(1, 3))]
+    # In these rounds the calls succeed first, and rank 1's results may still be on their way.
+    if succeeds := step % 8 == 1:
+        drawn = [("all_reduce", caller.MEMORY[1]), ("receive", caller.MEMORY[1])]
     counts = [dice.choice([1 << 10, 1 << 18, 1 << 20]) for _ in drawn]
     counts[0] = max(counts[0], 1 << 18)
     starts = [prepare(caller, *it, count) for it, count in zip(drawn, counts, strict=True)]
@@ -232,6 +245,8 @@ def play(caller, ending, step, dice, meeting, readers_pid):
     if step == 0:
         # The neighbour has lent its input, and has yet to read this rank's when that has voted.
         delays, pauses_first, forks = [0.1, 0.2], True, False
+    elif succeeds:
+        delays, pauses_first, frees, forks = [0.02, 0], False, False, False
     is_joint = ending in ("resync", "recover", "shrink")
 
     def end():
@@ -245,6 +260,10 @@ def play(caller, ending, step, dice, meeting, readers_pid):
     meeting.wait()
     if caller.rank != ENDER:
         calls = [start() for start in starts if start]
+        if succeeds:
+            for call in calls:
+                call.handle.wait()
+            meeting.wait()
         if is_joint:
             end()
         checked = 0
@@ -259,6 +278,8 @@ def play(caller, ending, step, dice, meeting, readers_pid):
     if pauses_first:
         pause()
     calls = [start() for start in starts]
+    if succeeds:
+        meeting.wait()
     if not pauses_first:
         pause()
     if forks:
@@ -288,7 +309,7 @@ def play(caller, ending, step, dice, meeting, readers_pid):
 
 def run(job, fork, make_caller, ending, rounds, seed):
     """Plays so many rounds of one ending in a new job."""
-    meeting, pid = fork.Barrier(SIZE, timeout=100), fork.RawValue("i")
+    meeting, pid = fork.Barrier(SIZE), fork.RawValue("i")
 
     def main():
         caller, dice, checked = make_caller(), random.Random(f"{ending} {seed}"), 0
@@ -300,11 +321,13 @@ def run(job, fork, make_caller, ending, rounds, seed):
                 checked += play(caller, ending, step, dice, meeting, pid.value)
                 if rounds > 1:
                     caller.resync(step)
-        except BaseException:
+        except BaseException as error:
             os.kill(pid.value, signal.SIGCONT)
-            # The others must not fail first for want of this rank.
-            threading.Timer(1, meeting.abort).start()
-            raise
+            # Only the first rank to fail says why.
+            if not (meeting.broken and isinstance(error, threading.BrokenBarrierError)):
+                meeting.abort()
+                raise
         return checked
 
-    return sum(job.run(main))
+    job.start(main)
+    return sum(job.results(ENDER, READER, 2, 3))
