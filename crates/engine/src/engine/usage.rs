@@ -201,15 +201,21 @@ impl Engine {
             self.follow_lost_places(request.stream().is_none().then_some(origin));
         }
         match (request, self.usage.used.is_within(origin)) {
-            (Request::Resync, true)
-                if self.usage.unproven.is_none()
-                    && !matches!(self.usage.retry, Retry::Begun(_)) => {}
+            (Request::Resync, true) if self.is_stopped_with_all(id) => {}
             (Request::Resync, _) => {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step())
             }
             (Request::Collective(..), true) => self.usage.used = Used::Only(origin),
             _ => self.handle_other_use(),
         }
+    }
+
+    /// Whether a caller that uses only this communicator's origin must be at the call that stopped
+    /// its peers.
+    fn is_stopped_with_all(&self, id: GroupId) -> bool {
+        self.usage.unproven.is_none()
+            && !matches!(self.usage.retry, Retry::Begun(_))
+            && !self.comes_from_elsewhere(id)
     }
 
     /// Learns that the caller has used more than one communicator's collectives, as in another job.

@@ -49,6 +49,20 @@ fn it_does_so_again_if_the_copy_may_have_failed_but_not_once_the_step_has_moved(
 }
 
 #[test]
+fn a_regrowth_needs_a_step_once_the_members_have_made_a_call() {
+    for has_called in [false, true] {
+        let mut job = Job::new(3, 1);
+        let pair = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+        if has_called {
+            assert_sums(&mut job, pair, &[0, 1]);
+        }
+        for ticket in ALL.map(|it| job.submit(it, WORLD, Request::Resync)) {
+            assert_eq!(job.wait(ticket).result.err(), has_called.then_some(Error::ResyncNeeded));
+        }
+    }
+}
+
+#[test]
 fn a_constant_step_still_agrees() {
     assert_eq!(give(&mut repeated_by([1, 2]), [10; 3]), ALL.map(|_| Ok(())));
 }

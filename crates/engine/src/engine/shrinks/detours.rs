@@ -41,6 +41,15 @@ impl Engine {
         });
     }
 
+    /// Whether the caller has made calls in another of the origin's communicators since it was in
+    /// this one, or does not know how some ended there.
+    pub(in crate::engine) fn comes_from_elsewhere(&self, id: GroupId) -> bool {
+        let stay = self.shrinks.origins.get(&id).and_then(|it| self.shrinks.stays.get(it));
+        stay.is_some_and(|it| {
+            !it.is_up_to_date(id) || it.group != id && self.fenced_calls(it.group).is_some()
+        })
+    }
+
     /// Takes a recovery or a resync that the caller is told of.
     pub(in crate::engine) fn follow_join(&mut self, id: GroupId, is_resync: bool) {
         self.withdraw_from_shrinks(id);
