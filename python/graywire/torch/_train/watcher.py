@@ -108,6 +108,9 @@ def _watch(root: str, size: int, rank: str, launcher: str) -> None:
             fcntl.flock(turn, fcntl.LOCK_EX)
             size = 0
         fcntl.flock(lock := os.open(f"{root}/{launcher}", os.O_RDONLY), fcntl.LOCK_EX)
+        # The next run may begin on other hosts, long before these copies are erased.
+        _await_end(root, launcher, 0)
+        _write_out(root, os.listdir(root))
     _await_end(root, launcher or rank, size)
     fcntl.flock(lock, fcntl.LOCK_UN)
     erase_if_unused(root)
