@@ -158,6 +158,15 @@ def test_kn14_a_save_outlives_a_second_host_before_the_next_job(spares):
     assert network.places() and not network.returns_to_start
 
 
+@pytest.mark.parametrize("fault", ["emptied", "power"])
+def test_kn14_lone_copies_are_written_though_their_job_goes_on(fault):
+    network = saving(3, 1, max_restarts=0)
+    network.jobs[job := network.plan.job], lost = float("inf"), network.places()[1]
+    network.folders.empty(lost) if fault == "emptied" else strike(network, fault, lost)
+    network.run(4)
+    assert network.plan.job == job and network.folders.are_whole()
+
+
 def test_a_save_that_is_lost_is_waited_for_no_longer_than_the_join_timeout():
     network = saving(4, 2, join_timeout=20)
     for it in network.places()[1:3]:

@@ -15,6 +15,7 @@ from test_run_scripts import until
 from test_run_spares import Hosts
 
 from graywire.run import __main__ as launcher
+from graywire.torch.checkpoint import _disk, _rescue
 
 pytestmark = [
     pytest.mark.usefixtures("patient_launchers"),
@@ -127,6 +128,14 @@ def test_kb6_ms13_a_first_save_to_memory_on_sigterm_outlives_a_drain_and_an_empt
     assert run.join(drained) == [0]
     run.empty(drained), run.kill(emptied), run.empty(emptied), run.forget()
     assert run.loads(3) == {("3", "True")}
+
+
+def test_kn14_the_other_hosts_write_at_once_when_ones_memory_is_emptied(start):
+    first, *others = (run := start("--nnodes=3")).saving("ABC", 3)
+    latest = run.folder / "latest"
+    run.empty(first), until(lambda: _rescue.has_all(latest, _disk.look(latest).pieces()))
+    run.kill([first, *others]), run.empty(others), start("--nnodes=2").boot("FG")
+    assert run.loads(2) == {("2", "True")}
 
 
 def test_ms3_a_named_run_waits_for_the_late_hosts_that_have_the_rest(start, monkeypatch):

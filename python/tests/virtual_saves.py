@@ -18,7 +18,7 @@ class Folders:
         self.write_s, self.failing = defaultdict(lambda: 0.5), set()
         #: Whether a launcher's memory outlives it, as under GRAYWIRE_RUN.
         self.is_named = False
-        self._loaded = Counter()
+        self._loaded, self.losses = Counter(), Counter()
 
     def save(self, members):
         """The folders take turns."""
@@ -46,6 +46,7 @@ class Folders:
 
     def empty(self, host):
         self.memory[host].clear()
+        self.losses[host] += 1
 
     def owed(self, host):
         return self.memory[host] & set().union(*self.later.values()) - self.written
@@ -77,6 +78,9 @@ class Saves:
     @property
     def is_written(self):
         return not self._writes
+
+    def count_losses(self):
+        return self.folders.losses[self.host]
 
     def write_out(self, _):
         if owed := self.folders.owed(self.host):

@@ -51,7 +51,8 @@ def _note_debts(plan: Plan, before: tuple[str, ...], view: View, rules: Rules) -
     # A host that has yet to come may have the copies of an earlier start.
     have_come = len(view.contacts) >= rules.size or view.is_late
     is_written = bool(plan.job) and are_clear and have_come and not owing
-    return plan._replace(owing=tuple(sorted(owing)), is_written=is_written)
+    losses = sum(it.losses for it in view.reports.values()) + len(view.silent & {*plan.places})
+    return plan._replace(owing=tuple(sorted(owing)), is_written=is_written, losses=losses)
 
 
 def _next(plan: Plan, view: View, rules: Rules) -> Plan:
@@ -62,7 +63,7 @@ def _next(plan: Plan, view: View, rules: Rules) -> Plan:
         return hosts.fill(plan._replace(run=plan.run or name), name)
     reports = ((it, view.reports.get(it)) for it in plan.places)
     members = {it: report for it, report in reports if report and report.job == plan.job}
-    plan = _take_note(plan, members)
+    plan = _take_note(plan, members, rules)
     if len({*plan.done, *(it for it, report in members.items() if report.is_done)}) == len(
         plan.places
     ):
@@ -76,7 +77,9 @@ def _next(plan: Plan, view: View, rules: Rules) -> Plan:
         return ended
     if hosts.hands_over(plan):
         _log.info("a host is being drained: ending the job, and starting a new one")
-        return _stop(plan, members, is_urgent=False)
+        # A host that has been blamed is at work, and so is better than one that is to leave.
+        benched = tuple(it for it in plan.benched if it not in plan.places)
+        return _stop(plan._replace(benched=benched), members, is_urgent=False)
     if hosts.would_grow(plan):
         _log.info("another host has come: ending the job, and starting a larger one")
         return _stop(plan, members, is_urgent=False)
@@ -93,7 +96,7 @@ def _recall(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None
     return _stop(plan._replace(recalled=recalled), members, is_urgent=True)
 
 
-def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
+def _take_note(plan: Plan, members: dict[str, Report], rules: Rules) -> Plan:
     """Keeps what a later leader must know, though the hosts that have said it are lost."""
     reports, done = members.values(), set(plan.done)
     done.update(it for it, report in members.items() if report.is_done and not report.has_quit)
@@ -107,9 +110,12 @@ def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
     is_new = progress > (plan.progress if plan.has_returned else ())
     # A restart that skips finished calls counts the next from 1.
     if is_new or any(it.has_advanced for it in reports):
-        # A drain would try a bad spare again at every snapshot.
-        keeps_bench = any(it.wants_drain for it in reports)
-        benched = tuple(it for it in plan.benched if keeps_bench and it not in plan.places)
+        # A drain would try a bad spare again at every snapshot, and so would a job that can grow.
+        is_small = len(plan.places) < rules.most and not plan.is_training
+        kept = (
+            plan.benched if any(it.wants_drain for it in reports) else plan.benched[-1:] * is_small
+        )
+        benched = tuple(it for it in kept if it not in plan.places)
         plan = plan._replace(failures=0, blamed=(), benched=benched)
     return plan
 
@@ -171,7 +177,7 @@ def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
             return plan._replace(end=(1, verdict))
     else:
         _log.warning("%s: starting a new job", cause)
-    plan = _blame(plan, members)._replace(failures=plan.failures + 1, verdict=verdict)
+    plan = _blame(plan, members, hosts)._replace(failures=plan.failures + 1, verdict=verdict)
     # When one launcher is told to end, the others may be next, and their ranks may want to save.
     return _stop(plan, members, is_urgent=is_prompt and not is_leaving)
 
@@ -216,11 +222,14 @@ def _pause(members: dict[str, Report]) -> str:
     return name and f"ranks are waiting for one on {name} that is paused"
 
 
-def _blame(plan: Plan, members: dict[str, Report]) -> Plan:
+def _blame(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan:
     """A host that is blamed twice, with no snapshot between, gives way to a spare."""
     culprit = _culprit(plan, members)
     if culprit not in plan.blamed:
         return plan._replace(blamed=(*plan.blamed, culprit) if culprit else plan.blamed)
+    if culprit in plan.benched and len(plan.places) - 1 in hosts.sizes(plan):
+        # A job without it has yet to be tried.
+        return plan
     # If that has been tried, it may only be the first to notice another host's fault.
     suspect = next((it for it in (culprit, *plan.places) if it not in plan.benched), culprit)
     return plan._replace(benched=(*(it for it in plan.benched if it != suspect), suspect))

@@ -147,6 +147,7 @@ class Host:
             is_paused=not self._job.paused.isdisjoint(self._job.ranks),
             is_replacing=bool(self._job.replacing),
             is_stopping=self.kill_at is not None,
+            losses=self.saves.count_losses(),
             is_owing=self.kill_at is not None or not self.saves.is_written,
         )
 

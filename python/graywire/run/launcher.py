@@ -37,6 +37,7 @@ class Launcher:
         #: By the clock that stands in a pause: when the run was last well, and this host last busy.
         self._well = self._busy = 0.0
         self._has_quorum = self._has_given_up = False
+        self._losses = 0
 
     def turn(self, now: float) -> Exit | None:
         agreement, host = self.agreement, self.host
@@ -65,10 +66,10 @@ class Launcher:
         terms = self._until, is_draining, is_enforced, needs_lease, is_written
         host.forker.lease.grant(host.start, *terms)
         host.forker.lease.show(plan.spares, self.rules.spares, plan.restarts)
-        if self._has_quorum and until <= now:
-            # A lost host may have left these copies the last, and with no quorum no job will end.
+        if (self._has_quorum and until <= now) or plan.losses != self._losses:
+            # These copies may now be the last, though no job has ended.
             host.write_out()
-        self._has_quorum = until > now
+        self._has_quorum, self._losses = until > now, plan.losses
         if until > now or (host.has_ranks and not needs_lease):
             self._well = ran
         elif ran > self._well + self.rules.join_timeout:

@@ -9,6 +9,8 @@ _log = logging.getLogger("graywire.run")
 
 #: Copies that hosts have made within this time of each other are taken for those of one job.
 _CLOCKS_DIFFER_S = 60
+#: After so many failed jobs in a row, a smaller job is better than one with a host that is blamed.
+_MOST_TRIES = 3
 
 
 class Hosts:
@@ -200,8 +202,10 @@ class Hosts:
         order.sort(key=lambda it: (it not in plan.keepers, -self.staying[it].kept_at))
         steps = {it: self.staying[it].kept_step for it in plan.recalled if it in dislikes}
         order.sort(key=lambda it: (dislikes[it], -steps.get(it, 0)))
-        # A host that has only been blamed may be well, and is better than none.
-        fit = [it for it in order if not any(dislikes[it][::2])]
+        # A host that has only been blamed may be well, and stays until that has been tried.
+        is_tried = plan.failures >= min(_MOST_TRIES, self.rules.max_restarts or _MOST_TRIES)
+        failing = {it for it in plan.benched if is_tried or it not in placed}
+        fit = [it for it in order if not (any(dislikes[it][::2]) or it in failing)]
         sizes = self.sizes(plan)
         return fit[: max(sizes)] if len(fit) > min(sizes) else order[: min(sizes)]
 

@@ -30,6 +30,8 @@ class Report(NamedTuple):
     is_stopping: bool = False
     #: Whether it may have pieces of an earlier job's save that the folder lacks.
     is_owing: bool = False
+    #: How often its memory has been emptied.
+    losses: int = 0
     #: Whether it may lead with only half of all the launchers.
     breaks_ties: bool = False
     #: The ways by which it reaches its leader, and those by which it no longer does.
@@ -104,6 +106,8 @@ class Plan(NamedTuple):
     #: whether no host has any more to write, so that a piece which is not there by now is lost.
     owing: tuple[str, ...] = ()
     is_written: bool = False
+    #: Changes whenever a host's copies are lost or out of reach, so that the others write theirs.
+    losses: int = 0
     #: Whether some host's ranks have time to end, for which they need the quorum.
     is_stopping: bool = False
     #: The job and the call of ``train`` that those are known from, and whether a job has since begun

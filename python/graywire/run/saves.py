@@ -26,7 +26,7 @@ _RETRY_S = 2
 
 class Saves:
     def __init__(self) -> None:
-        self._run = ""
+        self._run, self._losses = "", 0
         #: The run's directories that ranks have used.
         self._roots: frozenset[Path] = frozenset()
         #: The folders whose saves have been only in memory, and whether these ranks have saved there.
@@ -44,6 +44,12 @@ class Saves:
     def is_written(self) -> bool:
         """Whether the folders have all that this host had when a write was last asked for."""
         return self._done == self._asked
+
+    def count_losses(self) -> int:
+        """How often a directory has vanished, as when systemd empties /dev/shm."""
+        gone = {it for it in self._roots if not os.path.exists(it)}
+        self._roots, self._losses = self._roots - gone, self._losses + len(gone)
+        return self._losses
 
     def note_root(self, root: str) -> None:
         self._roots |= {Path(root)}

@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import logging
 import os
+import re
 import shutil
 import threading
 from collections.abc import Iterable, Iterator
@@ -74,11 +75,14 @@ class Host:
                 raise GraywireError("another save or load has begun. Wait for each to end first")
             yield
 
-    def note_save(self, folder: Path) -> None:
-        """A script that always fails may save once more what it has loaded, but hardly twice."""
-        if folder in self.saves_since_load:
-            self.saves_since_load[folder] += 1
-            if self.saves_since_load[folder] == 2:
+    def note_save(self, folder: Path, is_new: bool) -> None:
+        """A script that always fails may save once more what it has loaded, but hardly twice.
+
+        A folder that ``is_new`` follows one that was loaded, if only their names' numbers differ.
+        """
+        for loaded in self.saves_since_load:
+            self.saves_since_load[loaded] += loaded == folder or (is_new and _alike(loaded, folder))
+            if self.saves_since_load[loaded] == 2:
                 _lease.tell("advanced")
 
     def copies(self, folder: Path) -> Folder:
@@ -116,6 +120,10 @@ class Host:
             elif not (is_on_disk or self.directory.rank or _lease.current):
                 _log.warning("the last save of %s is only in memory, and not on disk", folder)
         self.directory.close()
+
+
+def _alike(*folders: Path) -> bool:
+    return len({re.sub(r"\d+", "0", str(it)) for it in folders}) == 1
 
 
 def is_spare(folder: Path) -> bool:

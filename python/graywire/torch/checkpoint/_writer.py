@@ -63,6 +63,8 @@ class _Order(NamedTuple):
     #: The other folders whose copies may go.
     spare: list[Path]
     must_write: bool
+    #: Whether the folder has no checkpoint yet.
+    is_new: bool
 
 
 class Writer(FileSystemWriter):
@@ -155,7 +157,7 @@ class Writer(FileSystemWriter):
         if not self._kept.on_disk:
             memory.announce(order.save)
         _lease.tell("holds", None if self._kept.on_disk else [str(folder), True])
-        host.note_save(folder)
+        host.note_save(folder, order.is_new)
         self._warn(memory.copies(owners) < memory.placement.copies)
         for name, data in files.items() if self._kept.on_disk else ():
             _disk.write(folder / name, data.data)
@@ -195,7 +197,8 @@ class Writer(FileSystemWriter):
         must_write = bool(self.disk) or not before.files
         # If this save is lost, the checkpoint on disk is loaded. That must not be another run's.
         must_write |= self._host.ancestors.get(self._folder) != before.on_disk
-        return _Order(self.save_id, before.pieces(), [*filter(is_spare, others)], must_write)
+        spare = [*filter(is_spare, others)]
+        return _Order(self.save_id, before.pieces(), spare, must_write, before.on_disk is None)
 
     def _confirm(self) -> None:
         _disk.confirm(self._claim)

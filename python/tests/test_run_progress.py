@@ -1,0 +1,72 @@
+"""A run that has enough sound hosts goes on, and one that gets no further ends."""
+
+import pytest
+from test_checkpoints import Site
+from test_run_saves import saving
+from virtual_run import Network
+
+from graywire import _lease
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("drained", range(2))
+def test_ms8_a_drain_beside_a_blamed_host_is_one_restart(drained, seed):
+    network = saving(2, 0, 1, seed, max_restarts=5)
+    places = network.places()
+    for _ in range(2):
+        job = network.plan.job
+        network.machines[places[2]].end_rank(-9)
+        while network.plan.job in ("", job) or network.plan.job not in network.jobs:
+            network.run(0.05)
+        # It never gets as far as a save.
+        network.jobs[network.plan.job] = float("inf")
+    assert network.plan.benched
+    network.drain(places[drained]), network.run(10)
+    assert network.statuses == {places[drained]: 0} and network.plan.restarts == 3
+
+
+@pytest.mark.parametrize("max_restarts", [2, 3, 6])
+@pytest.mark.parametrize(("hosts", "leeway"), [(2, 1), (3, 2)])
+def test_ms9_a_job_that_has_grown_by_a_bad_host_goes_on_without_it(hosts, leeway, max_restarts):
+    network = Network(max_restarts, hosts, 0, leeway=leeway, max_restarts=max_restarts)
+    network.is_training, network.is_saving, network.broken = False, True, {hosts}
+    network.start(*range(hosts)), network.run(6)
+    network.start(hosts), network.run(30)
+    assert sorted(network.places()) == [*range(hosts)] and network.plan.restarts <= 4
+    del network.machines[hosts]
+    network.broken = set()
+    network.start(hosts), network.run(10)
+    assert len(network.places()) == hosts + 1
+
+
+@pytest.mark.parametrize("max_restarts", [1, 2, 6])
+def test_a_script_that_fails_on_every_host_ends_at_any_size(max_restarts):
+    network = saving(2, 0, 3, max_restarts=max_restarts)
+    network.broken = set(network.indexes)
+    network.run(20)
+    assert list(network.statuses.values()) == [1] * 5
+    assert network.ended[0].agreement.plan.restarts == max_restarts
+
+
+@pytest.mark.parametrize(
+    ("folders", "is_progress"),
+    [
+        (["step-10", "step-11"], True),
+        (["step-10"], False),
+        (["step-1", "step-2"], False),
+        (["monday-1", "monday-2"], False),
+    ],
+    ids=["the next steps", "only one", "steps that an earlier job has saved", "another series"],
+)
+def test_ms7_new_folders_that_follow_the_loaded_one_are_progress(tmp_path, folders, is_progress):
+    def script():
+        for it in 1, 2, 9:
+            site.save(it, folder=tmp_path / f"step-{it}")
+        _lease.tell = lambda what, *_: words.append(what)
+        site.load(tmp_path / "step-9")
+        for it in folders:
+            site.save(0, folder=tmp_path / it)
+        return "advanced" in words
+
+    site, words = Site(tmp_path), []
+    assert site.run("AB", script) == is_progress
