@@ -37,6 +37,8 @@ class Card(NamedTuple):
     #: When the card was written, by that clock and by the calendar.
     uptime: float = 0.0
     date: float = 0.0
+    #: Stands for all the names that it was given, its ``GRAYWIRE_ATTEMPT`` among them.
+    names: str = ""
 
     @classmethod
     def read(cls, text: str) -> "Card":
@@ -64,6 +66,8 @@ class Card(NamedTuple):
 
     def problem_after(self, rank: int, first: "Card") -> str | None:
         """Why this process cannot take the ``rank`` with which the ``first`` began a job."""
+        if self.names != first.names:
+            return "it has another GRAYWIRE_ATTEMPT"
         if self.attempt != first.attempt:
             return f"its rank {rank} was of another attempt of torchrun's"
         if self.agent != first.agent:
@@ -101,9 +105,11 @@ class Card(NamedTuple):
 def problem_among(cards: Sequence[Card], span: Span) -> str | None:
     """Why the ranks that have these cards are not one job, if they are not."""
     ranks = range(len(cards))
-    # Whoever fits the first, the one that is furthest on and a wrapped one fits all the rest.
+    # Whoever fits the first, the one that is furthest on, a wrapped one and one whose wrapper has
+    # lost a run fits all the rest.
     furthest = max(ranks, key=lambda it: _native.finished_jobs(cards[it].turn))
     wrapped = max(ranks, key=lambda it: cards[it].is_wrapped)
-    pairs = itertools.product(sorted({0, furthest, wrapped}), ranks)
+    unsure = max(ranks, key=lambda it: _native.has_gap(cards[it].turn))
+    pairs = itertools.product(sorted({0, furthest, wrapped, unsure}), ranks)
     problems = (cards[a].problem_beside(a, cards[b], b, span) for a, b in pairs)
     return next(filter(None, problems), None)

@@ -54,7 +54,7 @@ def describe_command() -> None:
     words = [os.fsencode(it).decode(errors="replace") for it in words]
     _native.set_command(words, directory, is_sure, is_spawned)
     # This leaves a note for the wrapper's next run, in case this one fails before it starts a job.
-    _native.origin(readable(os.environ), 0)
+    _native.count_run(readable(os.environ))
 
 
 def caller() -> tuple[int, int, int, tuple[int, int, int]]:

@@ -21,7 +21,7 @@ _WHY = (
 
 
 class OldStore(dist.DistNetworkError):
-    """The store has ended with a job that this process was kept out of."""
+    """The store has ended, and its rank 0 had offered this process no start."""
 
     def __init__(self, server: dist.TCPStore, size: int, timeout: timedelta) -> None:
         super().__init__(_WHY)

@@ -32,13 +32,15 @@ FORMS: dict[str, tuple[type, ...]] = {
     "knock": (str, str, int, str, str),
     "welcome": (str, str, str, int, str),
 }
+#: The kinds by which a wrapper's next trial finds its last one, whatever attempts the two have.
+_OF_ANY_ATTEMPT = ("first", "waiting", "knock")
 
 
 class Records:
     """One group's records. Any that is forged or malformed reads as absent."""
 
-    def __init__(self, store: dist.Store, key: bytes | None, scope: str) -> None:
-        self._store, self._key, self._scope = store, key, scope
+    def __init__(self, store: dist.Store, key: bytes | None, scope: str, attempt: str = "") -> None:
+        self._store, self._key, self._scope, self._attempt = store, key, scope, attempt
         self._present: set[str] = set()
         #: The names under which a stranger's record has been found, and whether that had a key.
         self.foreign: dict[str, bool] = {}
@@ -74,7 +76,10 @@ class Records:
         return [self._open(name, it) for name, it in zip(names, values, strict=True)]
 
     def derive(self, *words: str) -> str:
-        """32 hexadecimal digits that depend on the key, the scope and ``words``."""
+        """32 hexadecimal digits that depend on the key, the scope, the attempt and ``words``."""
+        return self._digest(self._attempt, *words)
+
+    def _digest(self, *words: str) -> str:
         message = json.dumps([self._scope, *words]).encode()
         return hmac.digest(self._key or b"", message, "sha256").hex()[:32]
 
@@ -110,7 +115,8 @@ class Records:
         return answer.result()
 
     def _tag(self, name: str, body: str) -> str:
-        return ("+" if self._key else "") + self.derive("record", name, body)
+        attempt = "" if name.startswith(_OF_ANY_ATTEMPT) else self._attempt
+        return ("+" if self._key else "") + self._digest(attempt, "record", name, body)
 
     def _seal(self, name: str, fields: Sequence[str | int] | None) -> str:
         body = json.dumps(fields)

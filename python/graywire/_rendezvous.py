@@ -6,7 +6,7 @@ process believes only what it knows to be fresh, by challenge and response:
 
 | Record | Written by | Fields |
 |---|---|---|
-| ``offer`` | Rank 0 | Its nonce and its ``Site`` |
+| ``offer`` | Rank 0, for as long as it is starting | Its nonce and its ``Site`` |
 | ``answer/RANK`` | Each rank, at each offer | The offer, and its nonce, host, address, site and ``Card`` |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job or a refusal |
 | ``first/RANK`` | Rank 0, and each replacement | The job's name, the rank's first card and latest turn |
@@ -38,6 +38,7 @@ Each job has its own key, never sent in the clear:
 import contextlib
 import functools
 import os
+import re
 import secrets
 import socket
 import sys
@@ -72,6 +73,7 @@ _TURN = 60e-6
 _chance = secrets.SystemRandom()
 #: An announcer reads every knock, so ranks share this many records, and knock until they are heard.
 _KNOCK_SLOTS = 32
+_ATTEMPT = re.compile(r"\+attempt=[^+]*")
 _LOOPBACK = "127.0.0.1"
 _NO_KEY = (
     "this job spans machines, so anyone who reaches its store could join it; give every rank the "
@@ -123,7 +125,7 @@ class Rendezvous:
         self._reservation: _native.Reservation | None = None
         self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
         self._knocks: list[Any] = []
-        self._is_kept_out = False
+        self._has_offer = False
         #: By the calendar, if rank 0 has made a second offer.
         self._asked_again_at = 0.0
         key = env.get("GRAYWIRE_KEY")
@@ -138,28 +140,40 @@ class Rendezvous:
         is_restarted = scope.is_launchers and is_torchruns(env)
         #: Whether the store may be one that rank 0 serves, and so end with its process.
         self._is_rank_0s = scope.is_launchers and not is_restarted
+        is_named = bool(launch or env.get("GRAYWIRE_FABRIC"))
         if self._is_rank_0s and (whole := shared_launch(env, rank, size)):
-            self._launch, launch, attempt = whole, whole, ""
-        names = [env.get("GRAYWIRE_JOB") or "", launch, attempt]
+            self._launch, launch = whole, _ATTEMPT.sub("", whole)
+            attempt = "".join(_ATTEMPT.findall(whole))
+        names = [env.get("GRAYWIRE_JOB") or "", launch]
         if scope.is_launchers:
             timed = Records(store, None, "")
             with timed.within(timeout.total_seconds()):
-                self.venue = ascii([place_of(store, timed.ask), scope.name, rank, size, names])
-                store = self._look_around(store, scope, self.venue, timed.ask)
+                place = place_of(store, timed.ask)
+                self.venue = ascii([place, scope.name, rank, size, names, attempt])
+                given = is_named, bool(attempt or env.get("GRAYWIRE_ATTEMPT"))
+                store = self._look_around(store, scope, self.venue, given, timed.ask)
         self._takes_replacements = self._round.is_steady if is_restarted else bool(launch)
         # A writer can neither relay records from another store, nor choose the name of its job.
         port, names = self._server.port if self._server else None, [*names, self._round.name]
         self._site = Site(self._server.host if self._server and key and not launch else None)
         self._records = Records(
-            store, _native.read_key(key) if key else None, f"{scope.name} {size} {port} {names}"
+            store,
+            _native.read_key(key) if key else None,
+            f"{scope.name} {size} {port} {names}",
+            attempt,
         )
+        self._card = self._card._replace(names=self._records.derive("names"))
         with self._records.within(began + timeout.total_seconds() - time.monotonic()):
             try:
                 self._job = self._meet(timeout.total_seconds(), began)
             except dist.DistError as error:
                 _native.lose_count_of_tries(self.venue or "")
-                if self._is_kept_out and self._server and self._is_rank_0s:
+                has_ended = isinstance(error, dist.DistNetworkError) and self._is_rank_0s
+                if has_ended and rank and self._server and not self._has_offer:
                     raise OldStore(self._server, size, timeout) from error
+                raise
+            except (TimedOut, ValueError) as error:
+                _native.note_failure(str(error))
                 raise
             self._confirm_round()
         _joined.add(self._job.name)
@@ -226,12 +240,14 @@ class Rendezvous:
         self._welcome(nonces, job)
         return word
 
-    def _look_around(self, store: dist.Store, scope: Scope, venue: str, ask: Ask) -> dist.Store:
+    def _look_around(
+        self, store: dist.Store, scope: Scope, venue: str, names: tuple[bool, bool], ask: Ask
+    ) -> dist.Store:
         """Finds this process's card and its torchrun's round. Returns the store at which to meet."""
         env, given = self._env, self._server
         found_origin = _native.origin(readable(env), self._size)
         origin, script, is_wrapped, task = found_origin or ("", "", False, 0)
-        turn = _native.turn(venue, origin)
+        turn = _native.turn(venue, origin, self._rank, names)
         self._card = Card(origin, turn, "", script, env.get("ROLE_NAME", ""), is_wrapped)
         if not is_torchruns(env):
             return store
@@ -294,7 +310,6 @@ class Rendezvous:
             if waiting and waiting != seen and waiting[1] not in _joined:
                 seen, told = waiting, obstacle
                 obstacle, is_uninvited = self._obstacle(waiting[1])
-                self._is_kept_out = bool(obstacle)
                 if is_uninvited or not obstacle:
                     knock = [*waiting[:2], rank, "" if obstacle else nonce, site.echo(waiting[2])]
                     records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
@@ -303,6 +318,7 @@ class Rendezvous:
                     # Its members may yet end, or come to begin another job with this process.
                     print(f"graywire: rank {rank} waits for a new job; {obstacle}", file=sys.stderr)
             if offer and offer != answered:
+                self._has_offer = True
                 self._confirm_round()
                 own = [nonce, host, address, site.echo(offer[1]), self._card.text()]
                 records.write(f"answer/{rank}", offer[0], *own)
@@ -354,6 +370,9 @@ class Rendezvous:
         card, is_uninvited = Card.read(first[1]) if first and first[0] == name else None, False
         if first and card and (own.attempt, own.agent) == (card.attempt, card.agent):
             is_uninvited = _native.is_uninvited(own.turn, first[2])
+            if own.names != card.names or not self._takes_replacements:
+                is_next = _native.is_next_run(own.turn, first[2])
+                is_uninvited = is_next or (is_uninvited and own.names == card.names)
         if not self._takes_replacements:
             why: str | None = (
                 "nothing shows that this process is of its start: give all ranks one "
@@ -411,7 +430,9 @@ class Rendezvous:
             host, port = self._reservation.address
             job = job._replace(host=host, port=port)
         firsts = ((name, it[5], Card.read(it[5]).turn) for it in answers)
-        self._records.write_all({f"first/{rank}": it for rank, it in enumerate(firsts)})
+        self._records.write_all(
+            {f"first/{rank}": it for rank, it in enumerate(firsts)} | {"offer": None}
+        )
         self._welcome(nonces, job)
         return job
 
@@ -432,6 +453,7 @@ class Rendezvous:
 
     def _refuse(self, nonces: Mapping[str, str], job: Job, why: str) -> NoReturn:
         """Tells every rank. The store may end with this one, so it waits for them to have read that."""
+        self._records.write_all({"offer": None})
         self._welcome(nonces, job, why)
         with contextlib.suppress(TimedOut):
             for _ in range(_FAREWELL_PERIODS):

@@ -281,7 +281,8 @@ def test_a_sweep_stays_in_step_after_a_rank_was_started_again(site):
         job(os.environ["FOLD"], 1000 ** int(os.environ["FOLD"][-1]))
         """,
     )
-    task = "for it in 0 1 2; do export FOLD=fold$it; $PYTHON script.py || $PYTHON script.py; done"
+    names = "export FOLD=fold$it GRAYWIRE_ATTEMPT=$it"
+    task = f"for it in 0 1 2; do {names}; $PYTHON script.py || $PYTHON script.py; done"
     site.launch("srun", task, GRAYWIRE_STORE=site.serve_store())
     assert site.hear("fold0-0", "fold1-1", "fold2-0") == ["2", "2000", "2000000"]
 

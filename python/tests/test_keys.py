@@ -34,7 +34,7 @@ def as_new_processes(monkeypatch):
 
     monkeypatch.setattr(_rendezvous, "_joined", Forgetful())
     turn = _native.turn
-    monkeypatch.setattr(_native, "turn", lambda _, origin: turn(secrets.token_hex(8), origin))
+    monkeypatch.setattr(_native, "turn", lambda _, *rest: turn(secrets.token_hex(8), *rest))
     for name in ("GRAYWIRE_KEY", "MASTER_ADDR", "LOCAL_WORLD_SIZE"):
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setenv("GRAYWIRE_LAUNCH", "test")

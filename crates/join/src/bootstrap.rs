@@ -13,7 +13,7 @@ use graywire_os::error::During;
 use graywire_os::host::digest;
 use graywire_os::tuning::LINGER;
 use graywire_os::{Error, ports};
-use graywire_settings::{PROGRAM, Settings, without_word};
+use graywire_settings::{ATTEMPT, PROGRAM, Settings, without_word};
 use graywire_store::{Access, Client, Credentials, Error as StoreError, Server};
 use graywire_wire::{Key, Rank};
 
@@ -53,7 +53,8 @@ pub struct Reservation {
 /// of its key and address, since ranks of the last may linger at its port.
 fn terms(settings: &Settings, launch: &str, site: &Site) -> Terms {
     let Settings { size, master_port, .. } = *settings;
-    let (is_spread, launch) = (site.is_spread(), without_word(&parts::whole(launch), PROGRAM));
+    let launch = without_word(&without_word(&parts::whole(launch), PROGRAM), ATTEMPT);
+    let is_spread = site.is_spread();
     let name = if is_spread { site.address(site.port) } else { format!("{launch} {master_port}") };
     let name = match settings.key {
         Some(key) => key.tag("home", &[name.as_bytes()]),

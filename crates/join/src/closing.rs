@@ -69,10 +69,16 @@ pub fn close(
         roll_call::close(&part, countdown)?;
         let entry = [CLOSED, &postcard::to_allocvec(&turn).during(DOING)?].concat();
         part.append(CLOSERS.into(), entry);
-        while part.logged(CLOSERS, countdown.rest()).during(DOING)?.is_empty() {
-            countdown.check().during(DOING)?;
-            std::thread::sleep(POLL_INTERVAL / 20);
-        }
+        await_entry(&part, CLOSERS, countdown)?;
+    }
+    Ok(())
+}
+
+/// Waits until the log has an entry of this `name`, since a client that is dropped sends no more.
+pub(crate) fn await_entry(store: &Client, name: &str, countdown: Countdown) -> Result<(), Error> {
+    while store.logged(name, countdown.rest()).during(DOING)?.is_empty() {
+        countdown.check().during(DOING)?;
+        std::thread::sleep(POLL_INTERVAL / 20);
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use graywire_os::host::digest;
-use graywire_settings::{MEETING, Origin, PROGRAM, has_word, without_word};
+use graywire_settings::{ATTEMPT, MEETING, Origin, PROGRAM, has_word, without_word};
 use graywire_store::{Access, Client, Error};
 
 use crate::{Countdown, parts};
@@ -28,7 +28,8 @@ pub fn agree(
     origin: Option<&Origin>,
     countdown: Countdown,
 ) -> Result<String, Error> {
-    let Some(origin) = origin.filter(|_| !has_word(launch, MEETING)) else {
+    let Some(origin) = origin.filter(|_| !has_word(launch, MEETING) && !has_word(launch, ATTEMPT))
+    else {
         return Ok(launch.into());
     };
     let (part, launch) = (parts::number(launch), parts::whole(launch));

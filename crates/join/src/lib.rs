@@ -22,6 +22,7 @@ pub mod host;
 mod kit;
 pub mod launches;
 mod lease;
+pub mod lookout;
 pub mod membership;
 pub mod parts;
 pub mod presence;

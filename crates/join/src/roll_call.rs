@@ -28,6 +28,7 @@ const DOING: &str = "comparing the ranks' earlier jobs";
 
 /// What a launch's first processes had in common.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a process has one, and copies it")]
 pub enum Firsts {
     /// They were new, and all had this turn, and so they give no counts.
     New(Turn),
@@ -39,14 +40,17 @@ impl Firsts {
         let start = turns.clone().find_map(|it| it.start);
         let child = turns.clone().find_map(|it| it.child);
         let threads = turns.clone().next().unwrap_or_default().threads;
+        let runs =
+            turns.clone().max_by_key(|it| (it.has_gap(), it.runs.is_some())).and_then(|it| it.runs);
         let is_new = |it: Turn| {
             it.jobs.joined == 0
+                && it.runs.zip(runs).is_none_or(|(own, first)| own.fits(first))
                 && !it.threads.are_crossed_with(threads)
                 && it.tries.is_none_or(|it| it.failed == 0)
                 && it.start.or(start) == start
                 && it.child.zip(child).is_none_or(|(own, first)| own.number == first.number)
         };
-        let common = Turn { start, child, ..Turn::default() };
+        let common = Turn { start, child, runs, ..Turn::default() };
         if turns.into_iter().all(is_new) { Self::New(common) } else { Self::Unlike }
     }
 }
@@ -68,9 +72,14 @@ pub(crate) fn close(store: &Client, countdown: Countdown) -> Result<(), Error> {
 }
 
 /// Tells the job that an uninvited process has taken a rank, with this incarnation at first.
-pub fn tell_of_uninvited(store: &Client, process: Process) {
+/// Returns the entry's name.
+pub fn tell_of_uninvited(store: &Client, process: Process) -> String {
     let name = format!("uninvited/{}/{}", process.rank, process.incarnation);
-    store.append(name, [UNINVITED, &postcard::to_allocvec(&process).unwrap_or_default()].concat());
+    store.append(
+        name.clone(),
+        [UNINVITED, &postcard::to_allocvec(&process).unwrap_or_default()].concat(),
+    );
+    name
 }
 
 /// What [`tell_of_uninvited`] wrote, if that is what this entry of the log is.
@@ -167,9 +176,7 @@ impl Turn {
                 return Err(parts::closed());
             }
             // One that is behind may still be in the last job. One that is ahead is in none with this rank.
-            if let Some(&(ahead, _)) =
-                latest.get(&rank).filter(|it| it.1.jobs.finished > self.jobs.joined)
-            {
+            if let Some(&(ahead, _)) = latest.get(&rank).filter(|it| it.1.is_ahead_of(self)) {
                 say(Word::Clash(own, self, ahead))?;
                 if count == 0 {
                     // Not through `tracing`, which a program without a subscriber would never show.

@@ -9,7 +9,7 @@
 
 use std::fmt;
 
-use graywire_settings::{Caller, Origin, Progress, Threads, is_first_child_with_a_job};
+use graywire_settings::{Caller, Origin, Progress, Runs, Threads, is_first_child_with_a_job};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,10 @@ pub struct Turn {
     pub start: Option<u64>,
     /// Its [restarts](Origin::restarts), unless the user has named its job.
     pub restarts: Option<u32>,
+    /// Its wrapper's earlier runs, unless the user has named its job.
+    pub runs: Option<Runs>,
+    /// The [mark](graywire_settings::Wrapper::mark) of its wrapper.
+    pub wrapper: Option<u64>,
 }
 
 /// How many jobs a process has had at one place. After an error its caller may repeat the job or
@@ -66,7 +70,7 @@ pub struct Child {
 
 impl Child {
     pub fn of(Caller { child: number, restarts, .. }: Caller, origin: &Origin) -> Option<Self> {
-        (origin.is_child && number > 0 && !origin.is_named && !origin.has_attempt).then(|| Self {
+        (origin.is_child && number > 0 && !origin.is_named).then(|| Self {
             number,
             is_first: is_first_child_with_a_job(number),
             restarts,
@@ -111,6 +115,10 @@ impl Turn {
                 "rank {rank} is in one of its program's threads, but {other} in another; {REMEDY}"
             ));
         }
+        if let Some(why) = self.runs.zip(theirs.runs).and_then(|(a, b)| a.problem(rank, &other, b))
+        {
+            return Some(why);
+        }
         // A replacement may have skipped the jobs that the program makes elsewhere.
         let is_same_call =
             self.here.zip(theirs.here).is_some_and(|(a, b)| a.0 == b.0 && a.1.fits(b.1));
@@ -150,6 +158,17 @@ impl Turn {
         let (own, others) = self.tries.zip(theirs.tries)?;
         let is_same_call = own.first_site.is_some() && own.first_site == others.first_site;
         self.lateness(other, theirs).filter(|_| is_same_call || self.follows_one_join(theirs))
+    }
+
+    /// Whether its count of runs must be the others'.
+    pub fn has_gap(self) -> bool {
+        self.runs.is_some_and(|it| it.has_gap)
+    }
+
+    /// Whether it has gone on to a job or a run that comes after the `other`'s.
+    pub(crate) fn is_ahead_of(self, other: Self) -> bool {
+        self.jobs.finished > other.jobs.joined
+            || self.runs.zip(other.runs).is_some_and(|(a, b)| a.count > b.count && !a.fits(b))
     }
 
     pub fn site(self) -> Option<u64> {

@@ -35,6 +35,12 @@ pub fn stat(pid: u32) -> Option<Vec<String>> {
     Some(text.rsplit_once(')')?.1.split_whitespace().map(Into::into).collect())
 }
 
+/// The present time, in the hundredths of a second in which [`stat`] gives a process's birth.
+pub fn ticks_since_boot() -> u64 {
+    let now = nix::time::clock_gettime(nix::time::ClockId::CLOCK_BOOTTIME);
+    now.map_or(0, |it| std::time::Duration::from(it).as_millis() as u64 / 10)
+}
+
 /// A process, and the variables with which it was started.
 #[derive(Default)]
 pub struct Ancestor {

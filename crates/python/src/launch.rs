@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use graywire::{Caller, Command, Origin, Rank, Settings, Turn, Venue};
+use graywire::{Caller, Command, Origin, Rank, Settings, Turn, Venue, Wrapper};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::de::DeserializeOwned;
@@ -92,11 +92,60 @@ pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
     Ok(read::<Origin>(own)?.may_replace(&read(other)?))
 }
 
-/// Begins a start at the `venue`, and gives its turn as text. The `origin` may be empty.
+/// Begins a start at the `place`, and gives its turn as text. The `origin` may be empty.
+/// The `names` say whether the user has given a launch, and an attempt.
 #[pyfunction]
-pub fn turn(py: Python<'_>, venue: &str, origin: &str) -> PyResult<String> {
-    let venue = Venue::named(venue).for_caller(Some(caller(py)?), read(origin).ok().as_ref());
-    Ok(serde_json::to_string(&venue.turn()).unwrap_or_default())
+pub fn turn(
+    py: Python<'_>,
+    place: &str,
+    origin: &str,
+    rank: Rank,
+    names: (bool, bool),
+) -> PyResult<String> {
+    let (origin, (has_launch, has_attempt)) = (read::<Origin>(origin).ok(), names);
+    let venue = Venue::named(place).for_caller(Some(caller(py)?), origin.as_ref());
+    let venue = match origin {
+        Some(it) if it.is_one_of_several => venue.within(it.wrapper.counting(place), it.is_named),
+        Some(_) => venue,
+        None => venue.within(Wrapper::by_hand(rank).counting(place), has_launch),
+    };
+    let turn = venue.with_attempt(has_attempt).turn();
+    turn.runs.map_or(Ok(()), |it| it.check()).map_err(raise)?;
+    Ok(serde_json::to_string(&turn).unwrap_or_default())
+}
+
+/// Counts this process among its wrapper's runs, in case it ends before it starts a job. A child
+/// may be a mere helper.
+#[pyfunction]
+pub fn count_run(variables: BTreeMap<String, String>) {
+    let origin = naming(&variables).ok().and_then(|it| it.origin);
+    if let Some(origin) = origin.filter(|it| it.is_wrapped && !it.is_child && !it.is_named) {
+        origin.wrapper.begin();
+    }
+}
+
+/// Says that this process has joined a job.
+#[pyfunction]
+pub fn note_job() {
+    Wrapper::note_job();
+}
+
+/// Says that its start has failed with this `error`.
+#[pyfunction]
+pub fn note_failure(error: &str) {
+    Wrapper::note_failure(error);
+}
+
+#[pyfunction]
+pub fn has_gap(turn: &str) -> PyResult<bool> {
+    Ok(read_turn(turn)?.has_gap())
+}
+
+/// Whether one wrapper has run the processes that have these turns.
+#[pyfunction]
+pub fn is_next_run(own: &str, last: &str) -> PyResult<bool> {
+    let (own, last) = (read_turn(own)?, read_turn(last)?);
+    Ok(own.wrapper.is_some() && own.wrapper == last.wrapper)
 }
 
 /// Says that the store of the `venue` has gone during a start.

@@ -56,9 +56,9 @@ mod native {
 
     #[pymodule_export]
     use crate::launch::{
-        Reservation, are_alike, are_one_program, compare_turns, finished_jobs, identity,
-        is_late_to_replace, is_uninvited, latecomers, lose_count_of_tries, may_replace,
-        neighbourhood, origin, seat, set_command, turn,
+        Reservation, are_alike, are_one_program, compare_turns, count_run, finished_jobs, has_gap,
+        identity, is_late_to_replace, is_next_run, is_uninvited, latecomers, lose_count_of_tries,
+        may_replace, neighbourhood, note_failure, note_job, origin, seat, set_command, turn,
     };
 
     #[pymodule_export]

@@ -206,8 +206,9 @@ impl Variables<'_> {
         };
         let &Seat { launcher, rank, .. } = sources.iter().find(names_starts)?;
         let node = self.first(&["GROUP_RANK", "SLURM_NODEID"]).ok().flatten();
-        let is_named =
+        let has_launch =
             self.text("GRAYWIRE_LAUNCH").is_some_and(|it| !is_supervised || has_word(&it, START));
+        let is_named = has_launch || self.text("GRAYWIRE_ATTEMPT").is_some();
         let seat = [Some(rank), local_rank, node];
         let mut origin = Origin::find(|it| launcher.has_started(self, it), seat, is_named);
         let start = self.start_of(launcher, false).filter(|_| launcher != Launcher::Env);
@@ -216,8 +217,8 @@ impl Variables<'_> {
             .text("SLURM_JOB_ID")
             .filter(|_| origin.start.is_some())
             .map(|it| digest(it.as_bytes()));
-        origin.has_attempt = self.text("GRAYWIRE_ATTEMPT").is_some();
-        let is_vouched = is_named || origin.has_attempt || self.text("GRAYWIRE_FABRIC").is_some();
+        origin.has_launch = has_launch;
+        let is_vouched = is_named || self.text("GRAYWIRE_FABRIC").is_some();
         origin.restarts = (!is_vouched).then(|| self.restarts(launcher).unwrap_or(0));
         Some(origin)
     }

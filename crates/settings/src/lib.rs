@@ -4,11 +4,13 @@
 
 mod launcher;
 mod likeness;
+mod notes;
 mod origin;
 mod progress;
 mod rdma;
 mod trial;
 mod variables;
+mod wrapper;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -28,9 +30,9 @@ use graywire_wire::{Key, MAX_RANKS, Rank};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use launcher::{ATTEMPT, Placement, qualify};
 #[doc(hidden)]
-pub use launcher::{MEETING, PART, PROGRAM, has_word, without_word};
+pub use launcher::{ATTEMPT, MEETING, PART, PROGRAM, has_word, without_word};
+use launcher::{Placement, qualify};
 #[doc(hidden)]
 pub use origin::{Caller, Command, Origin, Threads, set_command};
 #[doc(hidden)]
@@ -38,6 +40,8 @@ pub use progress::Progress;
 pub use rdma::RdmaSettings;
 pub use trial::is_first_child_with_a_job;
 use variables::Variables;
+#[doc(hidden)]
+pub use wrapper::{Runs, Wrapper};
 
 const STORE_PORT: &str = "GRAYWIRE_STORE_PORT";
 const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
@@ -337,7 +341,10 @@ impl Settings {
             }
             // A replacement that was given a whole launch has gone on to its program's next attempt.
             (Some(launch), attempt) => {
-                let launch = without_word(&without_word(&launch, ATTEMPT), PART);
+                // The name also takes the place of what was inferred of the program.
+                let launch = [ATTEMPT, PART, PROGRAM]
+                    .iter()
+                    .fold(launch, |it, kind| without_word(&it, kind));
                 return Ok(qualify(launch, ATTEMPT, attempt));
             }
             (None, _) if self.size == 1 => return Ok(hex::encode(&fresh_key()?.0[..8])),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::likeness::{Likeness, OwnNumbers};
 use crate::progress::{PARENT, Progress, command_line, field, working_directory};
 use crate::trial::Trial;
+use crate::wrapper::Wrapper;
 
 /// An option with one of these in its name says where a rank runs, and not what.
 const PLACING: [&str; 6] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA"];
@@ -78,8 +79,11 @@ impl Threads {
 pub struct Origin {
     /// The process that the launcher started, or the outermost of its descendants that is seen.
     pub task: u32,
-    /// Whether the user has named the start, and so has said which processes are one job.
+    /// Whether the user has named the start or the job, and so has said which processes are one job.
+    /// Nothing that is inferred of the program then counts.
     pub is_named: bool,
+    /// Whether that name is the whole start's.
+    pub has_launch: bool,
     /// Stands for Slurm's step or the `mpirun`, which a launch that the user has named does not show.
     pub start: Option<u64>,
     /// Stands for Slurm's job.
@@ -88,12 +92,12 @@ pub struct Origin {
     pub is_wrapped: bool,
     /// Whether its program has made it, as `multiprocessing` does, and may have a job of its own.
     pub is_child: bool,
-    /// Whether the user has named this one among the start's jobs.
-    pub has_attempt: bool,
     /// How often its launcher has started this rank again. `None` if the user has named the job.
     pub restarts: Option<u32>,
     /// The script's name, without its directory.
     pub script: String,
+    /// What counts the runs of its command.
+    pub wrapper: Wrapper,
     /// How far its wrappers had come.
     pub progress: Progress,
     /// The same, less what its own script had run before it started this process.
@@ -108,7 +112,7 @@ pub struct Origin {
     /// Whether its wrapper has numbered it, and so may have given it any arguments of its own.
     is_renumbered: bool,
     /// Whether its task may have several ranks, whose own numbers the launcher does not know.
-    is_one_of_several: bool,
+    pub is_one_of_several: bool,
     seat: OwnNumbers,
 }
 
@@ -158,6 +162,8 @@ impl Origin {
         Self {
             task: task.pid,
             is_named,
+            has_launch: false,
+            wrapper: Wrapper::of(&line, words),
             start: None,
             allocation: None,
             is_wrapped: launcher == 0
@@ -178,7 +184,6 @@ impl Origin {
             },
             is_renumbered: false,
             is_one_of_several: false,
-            has_attempt: false,
             restarts: None,
             seat,
         }
@@ -190,8 +195,8 @@ impl Origin {
         (self.is_child, self.progress) = (false, Progress { elders: 0, ..self.scripts_progress });
         (self.trial, self.is_one_of_several) = (Trial::default(), true);
         // Or the ranks have been started in several steps, such as one for each node.
-        if self.is_named || tasks == 1 {
-            self.start = self.allocation.filter(|_| !self.is_named);
+        if self.has_launch || tasks == 1 {
+            self.start = self.allocation.filter(|_| !self.has_launch);
         }
         self
     }
@@ -319,7 +324,8 @@ mod tests {
             trial: Trial::default(),
             is_renumbered: false,
             is_one_of_several: false,
-            has_attempt: false,
+            has_launch: false,
+            wrapper: Wrapper::default(),
             restarts: None,
             seat: [Some(rank), Some(rank % 8), Some(rank / 8)],
         }

@@ -5,17 +5,14 @@
 //! Runs that are under way are found in `/proc`. Each also leaves a note for those that follow it.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 
-use graywire_os::host::{Ancestor, digest, machine};
-use graywire_os::private_dir::private_root;
+use graywire_os::host::{Ancestor, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::progress::{
-    CHILDRENS_FAULTS, START_TICKS, children, command_line, field, working_directory,
-};
+use crate::notes;
+use crate::progress::{CHILDRENS_FAULTS, children, command_line, field, working_directory};
 
 /// The shell's own variables.
 const INCIDENTAL: [&str; 4] = ["_", "PWD", "OLDPWD", "SHLVL"];
@@ -87,31 +84,10 @@ fn values(process: &Ancestor, task: Option<&Ancestor>, directory: Option<&Path>)
 
 /// Adds `news` to the values that the `task` has given this `command`, and returns the earlier ones.
 fn exchange_notes(task: u32, command: u32, news: &Values) -> io::Result<Values> {
-    let namespace = fs::read_link("/proc/self/ns/pid")?;
-    let prefix = format!("task-{:x}-", digest(format!("{} {namespace:?}", machine()).as_bytes()));
-    let name =
-        |pid| PathBuf::from(format!("{prefix}{pid}-{}", field(pid, START_TICKS).unwrap_or(0)));
-    let root = private_root()?;
-    let (path, command) = (root.join(name(task)), format!("{command} "));
-    let text = fs::read_to_string(&path).unwrap_or_default();
-    let known =
-        Values::from_iter(text.lines().filter_map(|it| it.strip_prefix(&command)?.parse().ok()));
-    let lines = String::from_iter(news.difference(&known).map(|it| format!("{command}{it}\n")));
-    if !lines.is_empty() {
-        // The notes of tasks that have ended go first.
-        for file in fs::read_dir(&root)?.flatten().map(|it| it.file_name()) {
-            let pid = file
-                .to_str()
-                .and_then(|it| it.strip_prefix(&prefix)?.split('-').next()?.parse().ok());
-            if pid.is_some_and(|it| name(it) != file) {
-                let _ = fs::remove_file(root.join(file));
-            }
-        }
-        let _ = File::options()
-            .append(true)
-            .create(true)
-            .open(path)
-            .and_then(|mut it| it.write_all(lines.as_bytes()));
+    let known = Values::from_iter(notes::read(task, command)?.iter().flat_map(|it| it.parse()));
+    let news = Vec::from_iter(news.difference(&known).map(u32::to_string));
+    if !news.is_empty() {
+        let _ = notes::add(task, command, &news);
     }
     Ok(known)
 }

@@ -5,6 +5,7 @@
 
 use graywire_join::Countdown;
 use graywire_os::tuning::{PATIENCE, POLL_INTERVAL};
+use graywire_settings::Wrapper;
 use graywire_wire::Rank;
 
 use super::record::Record;
@@ -28,7 +29,10 @@ impl Communicator {
         let mut timeout = settings.join_timeout;
         loop {
             let world = Self::take_place(settings.clone(), timeout, Start::Whole)?;
-            let Err(error) = world.recover() else { return Ok(world) };
+            let Err(error) = world.recover() else {
+                Wrapper::note_job();
+                return Ok(world);
+            };
             let rest = world.time_to_start_again();
             world.give_up();
             timeout = rest.ok_or(error)?.rest();

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use graywire_join::bootstrap::Bootstrap;
 use graywire_join::directory::{Listing, MOVE, MOVES, read_move};
+use graywire_join::lookout::Lookout;
 use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
 use graywire_join::{
     ARRIVALS, Countdown, Firsts, Turn, check_build, closing, decode, encode, launches, parts,
@@ -122,7 +123,16 @@ impl Place {
             listed.retain(|it| parts::number(it) < own);
             let access = (&bootstrap.store[..], bootstrap.access(settings));
             closing::close(store, access, &listed, (settings.rank, rank_info.turn), countdown)?;
-            match Self::enter(store, settings, rank_info, inbox, countdown) {
+            let lookout = Lookout {
+                store,
+                address: &bootstrap.store,
+                access: bootstrap.access(settings),
+                launch: &bootstrap.launch,
+                rank: settings.rank,
+                own: rank_info,
+                countdown,
+            };
+            match lookout.during(|| Self::enter(store, settings, rank_info, inbox, countdown)) {
                 Err(error) if error == parts::closed() => {}
                 place => return place.map(Some),
             }

@@ -10,6 +10,7 @@ use graywire_net::interface;
 use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::tuning::{LINGER, PATIENCE};
+use graywire_settings::{Runs, Wrapper};
 use graywire_sum::with_default_floats;
 
 use super::answers::{self, DriverCell};
@@ -27,13 +28,14 @@ impl Driver {
     pub fn start(settings: Settings, turn: Turn, timeout: Duration) -> Result<Arc<Self>, Error> {
         panics::install_hook();
         let (venue, has_key) = (Venue::of(&settings), settings.key.is_some());
+        turn.runs.map_or(Ok(()), Runs::check)?;
         let driver =
             with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)));
         // A rank that then falls back on other settings is at the same start as the others.
         if let (Some(venue), Err(Error::Settings(_))) = (venue, &driver) {
             venue.repeat();
         }
-        let driver = driver?;
+        let driver = driver.inspect_err(|it| Wrapper::note_failure(&it.to_string()))?;
         if let (Some(venue), Some(launch)) = (venue, &driver.identity.settings.launch) {
             let weak = Arc::downgrade(&driver);
             let is_open = move || {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use graywire_join::{Child, Jobs, Tries, Turn, parts};
 use graywire_os::host::digest;
-use graywire_settings::{Caller, MEETING, Origin, Threads, has_word};
+use graywire_settings::{ATTEMPT, Caller, MEETING, Origin, Runs, Threads, Wrapper, has_word};
 use parking_lot::Mutex;
 
 use crate::Settings;
@@ -29,6 +29,11 @@ pub struct Venue {
     threads: Threads,
     start: Option<u64>,
     restarts: Option<u32>,
+    wrapper: Option<Wrapper>,
+    /// Whether the user has named this very job, which overrides all that is inferred.
+    has_attempt: bool,
+    /// Whether nothing but their order tells the wrapper's runs apart.
+    counts_runs: bool,
 }
 
 /// What is known of a job that was started.
@@ -81,6 +86,9 @@ impl Venue {
             threads: Threads::default(),
             start: None,
             restarts: None,
+            wrapper: None,
+            has_attempt: false,
+            counts_runs: false,
         }
     }
 
@@ -93,8 +101,20 @@ impl Venue {
             child,
             start: origin.and_then(|it| it.start),
             restarts: origin.and_then(|it| it.restarts),
+            wrapper: origin.map(|it| it.wrapper),
+            counts_runs: origin.is_some_and(|it| it.restarts.is_some()),
             ..self
         }
+    }
+
+    /// The same for a `wrapper` whose commands are not compared. Its runs are those that come here.
+    pub fn within(self, wrapper: Wrapper, is_named: bool) -> Self {
+        Self { wrapper: Some(wrapper), counts_runs: !is_named, ..self }
+    }
+
+    /// The same for a job that may have a name of its own.
+    pub fn with_attempt(self, has_attempt: bool) -> Self {
+        Self { has_attempt, ..self }
     }
 
     /// `None` if the launch is new for each job, since the ranks have met elsewhere.
@@ -104,7 +124,8 @@ impl Venue {
         let master = store.is_none().then(|| (master, store_port.ok_or(master_port)));
         let venue =
             Self::named(&format!("{launch} {rank} {:?}", (key.map(|it| it.0), store, master)));
-        let venue = Self { counts_tries: settings.caller.is_some() || key.is_none(), ..venue };
+        let venue = Self { counts_tries: settings.caller.is_some() || key.is_none(), ..venue }
+            .with_attempt(has_word(&launch, ATTEMPT));
         settings
             .launch
             .as_ref()
@@ -123,7 +144,13 @@ impl Venue {
 
     /// Begins a start here, and gives its turn.
     pub fn turn(self) -> Turn {
-        let Self { site, child, start, restarts, .. } = self;
+        let Self { site, child, start, restarts, wrapper, has_attempt, .. } = self;
+        let runs = wrapper.filter(|_| self.counts_runs && !has_attempt).map(Wrapper::begin);
+        // A task that was started again has lost its count.
+        let runs = runs.map(|mut it: Runs| {
+            it.has_gap |= restarts > Some(0);
+            it
+        });
         self.change(|past| {
             if !std::mem::take(&mut past.is_repeating) {
                 past.count_latest();
@@ -143,9 +170,11 @@ impl Venue {
                 here: site.map(|it| (it, here)),
                 tries,
                 child,
-                threads: self.threads,
+                threads: if has_attempt { Threads::default() } else { self.threads },
                 start,
                 restarts,
+                runs,
+                wrapper: wrapper.and_then(Wrapper::mark),
             }
         })
     }
