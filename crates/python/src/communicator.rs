@@ -422,6 +422,7 @@ impl Communicator {
     #[pyo3(signature = (has_failed = false))]
     fn close(&self, py: Python<'_>, has_failed: bool) -> PyResult<()> {
         py.detach(|| if has_failed { self.0.close_in_failure() } else { self.0.abort() });
+        py.detach(late::finish);
         watch::settle(py)
     }
 }

@@ -135,8 +135,12 @@ def check_ordered() -> None:
 
 def has_callbacks() -> bool:
     """Whether there are any to wait for. If it is one of them that asks, there are none."""
-    pending = _unfinished()
-    return bool(pending) and all(it._thread != threading.get_ident() for it in pending)
+    return bool(_in_recovery()) and all(it._thread != threading.get_ident() for it in _unfinished())
+
+
+def _in_recovery() -> list[Callbacks]:
+    """Those that a recovery concerns. A separate job's go on through it."""
+    return [it for it in _unfinished() if not it._stream.is_separate]
 
 
 def pending_on(gpu: int) -> list[Callbacks]:
@@ -154,10 +158,10 @@ def _unfinished() -> list[Callbacks]:
 
 
 def await_callbacks(abandoned: Sequence[Communicator], until: float) -> None:
-    """Waits for those of these communicators' calls, and of any other call that has ended."""
+    """Waits for those of these communicators' calls, and of any other that has ended in their jobs."""
     _posted.append(set())
     try:
-        while any(it._is_due(abandoned) for it in _unfinished()):
+        while any(it._is_due(abandoned) for it in _in_recovery()):
             if time.monotonic() > until:
                 raise TimedOut("a callback of a future from before the recovery has not returned")
             time.sleep(_POLL_S)
@@ -168,7 +172,7 @@ def await_callbacks(abandoned: Sequence[Communicator], until: float) -> None:
 def is_posted_again(receive: Hashable) -> bool:
     """Whether callbacks that a recovery waits for keep posting it. Their chain would never end."""
     for posted in _posted[-1:]:
-        if any(it._thread == threading.get_ident() for it in _unfinished()):
+        if any(it._thread == threading.get_ident() for it in _in_recovery()):
             if receive in posted:
                 return True
             posted.add(receive)

@@ -345,7 +345,7 @@ def _start_apart(
     scope: Scope,
 ) -> Group:
     group = start_job(store, rank, size, timeout, scope, is_apart=True, terms=terms)
-    group.is_default = is_default
+    group.is_default, group.stream.is_separate = is_default, not is_default
     _separate[:] = [it for it in _separate if not it.closed]
     (_live() if is_default else _separate).append(group)
     return group
@@ -418,7 +418,7 @@ def start_job(
     _patience = world._native.join_timeout
     at_exit(_leave)
     group = Group(world, timeout, is_default=is_default)
-    group.rendezvous = rendezvous
+    group.rendezvous, group.stream.is_separate = rendezvous, is_apart
     group.resources.enter_context(world)
     return group
 

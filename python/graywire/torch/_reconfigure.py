@@ -29,6 +29,7 @@ class ReconfigurableGroup(GraywireProcessGroup):
         self._seat: tuple[int, int] = options.group_rank, options.group_size
         self._timeout, self._start, self._handle = options.timeout, start, secrets.token_hex(16)
         self._group: Group | None = None
+        self._is_timeout_set = False
 
     @property
     def group(self) -> Group:  # type: ignore[override]
@@ -60,9 +61,17 @@ class ReconfigurableGroup(GraywireProcessGroup):
         store = dist.PrefixStore(name, self._store)
         self._group = self._start(store, *seat, opts.timeout or self._timeout, scope)
         self._group.set_default_timeout(self._timeout)
+        if self._is_timeout_set:
+            self._group.set_timeout(self._timeout)
         self._seat = seat
         (done := torch.futures.Future[list[torch.Tensor]]()).set_result([])
         return torch._C._distributed_c10d._create_work_from_future(done)
+
+    def set_timeout(self, timeout: timedelta) -> None:
+        """It holds for the later members too."""
+        self._timeout, self._is_timeout_set = timeout, True
+        if self._group:
+            self._group.set_timeout(timeout)
 
     def abort(self) -> None:
         group, self._group = self._group, None

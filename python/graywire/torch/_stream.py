@@ -43,6 +43,8 @@ class Stream:
         #: The communicator's streams. One that has a copy to make is held by the thread that makes it.
         self._streams: set[weakref.ref[Stream]] = beside._streams if beside else set()
         self._streams.add(weakref.ref(self, self._streams.discard))
+        #: Whether its job fails apart from the process's others, and so has no part in their recovery.
+        self.is_separate: bool = beside.is_separate if beside else False
         self._unfinished: Queue[Operation] = Queue()
         #: The latest call whose deadline did not begin as it was made.
         self._untimed: Operation | None = None
