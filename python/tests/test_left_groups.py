@@ -4,6 +4,7 @@ import os
 import time
 from datetime import timedelta
 
+import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, fork
@@ -80,3 +81,26 @@ def test_a_close_waits_for_the_thread_that_logs_a_late_ranks_stacks(job):
 
     job.size = 2
     assert all(job.run(main))
+
+
+@needs_backends
+@pytest.mark.parametrize("change", ["new_group", "shrink", "reconfigure"])
+def test_a_label_holds_for_the_groups_that_come_after_it(job, tmp_path, change):
+    def main():
+        rank, store = int(os.environ["RANK"]), dist.FileStore(f"{tmp_path}/store")
+        options = {"enable_reconfigure": True} if change == "reconfigure" else {}
+        dist.init_process_group("graywire", store=store, rank=rank, world_size=3, **options)
+        graywire.torch.label(7 + rank)
+        group = dist.new_group() if change == "new_group" else None
+        if change == "reconfigure":
+            store.set(f"handle{rank}", dist._get_reconfigure_handle())
+            dist._reconfigure(1, [store.get(f"handle{it}").decode() for it in range(3)]).wait()
+        elif change == "shrink":
+            if rank == 2:
+                return
+            dist.shrink_group([2])
+        with pytest.raises(graywire.StepFailed, match="step"):
+            total(1, group)
+
+    job.size = 3
+    job.run(main)

@@ -55,6 +55,8 @@ _meeting_place: dist.Store | None = None
 _can_start_again = False
 #: The latest job's join timeout, for which the exit waits for callbacks.
 _patience = timedelta()
+#: What :func:`label` was last given since ``init_process_group``.
+_label: int | None = None
 
 
 def init_process_group(**options: Any) -> None:
@@ -242,9 +244,20 @@ def _abandon(group: Group) -> None:
 
 
 def label(step: int | None) -> None:
-    """Has errors and logs speak of the calls that follow, in every group, as this training step."""
+    """Has errors and logs speak of the calls that follow, in every group, as this training step.
+
+    That includes the groups that are made, shrunk or reconfigured later.
+    """
+    global _label
+    _label = step
     for group in _live():
         group.communicator.step = step
+
+
+def _enter(group: Group, is_separate: bool) -> None:
+    if not is_separate:
+        group.communicator.step = _label
+    (_separate if is_separate else _groups).append(group)
 
 
 def has_failed() -> bool:
@@ -309,15 +322,17 @@ def _joining() -> Iterator[None]:
 @_joining()
 def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     """Answers ``init_process_group`` and ``new_group``."""
+    global _label
     if not torch.cuda.device_count():
         # PyTorch puts tensors of its own on any other device that a backend claims.
         dist.Backend.backend_capability[NAME] = ["cpu"]
     owner, terms = owner_of(options), _terms.get()
     rank, size = options.group_rank, options.group_size
+    if is_default := not isinstance(owner, Subgroup) and owner.is_default:
+        _label = None
     if terms is not None and (isinstance(owner, Subgroup) or owner.scope.is_launchers):
         raise ValueError("`separate_job` is only for a side group, which has a store of its own")
     if getattr(options, "enable_reconfigure", False):
-        is_default = not isinstance(owner, Subgroup) and owner.is_default
         return ReconfigurableGroup(
             options, functools.partial(_start_apart, is_default, terms or {})
         )
@@ -327,7 +342,7 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
         group = _start_apart(False, terms, options.store, rank, size, options.timeout, owner.scope)
     else:
         group = start_job(options.store, rank, size, options.timeout, owner.scope, owner.is_default)
-        _groups.append(group)
+        _enter(group, False)
     if (name := getattr(options, "group_desc", "undefined")) != "undefined":
         group.communicator._native.set_name(name)
     if _HAS_BACKENDS:
@@ -347,7 +362,8 @@ def _start_apart(
     group = start_job(store, rank, size, timeout, scope, is_apart=True, terms=terms)
     group.is_default, group.stream.is_separate = is_default, not is_default
     _separate[:] = [it for it in _separate if not it.closed]
-    (_live() if is_default else _separate).append(group)
+    _live()
+    _enter(group, not is_default)
     return group
 
 
@@ -369,7 +385,7 @@ def _derive(parent: Group, name: str | None, members: list[int], timeout: timede
             parent.made[kind] += 1
             group = Group(opened, timeout)
     group.share_engine_of(parent)
-    (_separate if parent in _separate else _groups).append(group)
+    _enter(group, parent in _separate)
     return group
 
 
