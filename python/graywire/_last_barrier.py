@@ -1,12 +1,14 @@
-"""Tells the watcher of a named run's snapshots whether torchrun's other hosts have ended well.
+"""Erases a named run's snapshots once all of torchrun's hosts have ended well.
 
 An agent whose own ranks have succeeded waits for the others in a last barrier, and exits with 0
-whatever comes of that. So the marks of its ranks' success are taken away until it has passed.
+whatever comes of that. So it takes the erasure over from the watcher, which goes by the ranks' own
+marks. A rank that ends by `os._exit` leaves none, and a scheduler may kill the watcher with the agent.
 """
 
 import contextlib
 import functools
 import os
+import shutil
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
@@ -16,7 +18,7 @@ _LAST_BARRIER = "torchelastic/agent/terminal_state"
 #: Keys in the agents' store. The first counts those that have marks and are in the barrier.
 _LISTENERS, _ALL_HAVE_HEARD = "graywire/last_barrier/listeners", "graywire/last_barrier/heard"
 _SLOWEST_LISTENER = timedelta(seconds=30)
-_EXITED, _AWAITING = "mark.exited", "mark.awaiting"
+_RETURNED, _EXITED, _AWAITING = "mark.returned", "mark.exited", "mark.awaiting"
 
 
 def announce(agent: int, root: Path, lineage: str) -> Path:
@@ -36,13 +38,17 @@ def watch() -> None:
     @functools.wraps(barrier)
     def watched(*arguments: Any, **named: Any) -> None:
         is_last = named.get("key_prefix") == _LAST_BARRIER
-        if not (marks := _rename(_marks() if is_last else [], _AWAITING)):
+        if not (folders := _returned() if is_last else []):
             barrier(*arguments, **named)
             return
+        for it in folders:
+            with contextlib.suppress(OSError):
+                (it / _AWAITING).touch()
+                (it / _EXITED).unlink()
         named["store"].add(_LISTENERS, 1)
         barrier(*arguments, **named)
-        _rename(marks, _EXITED)
         _await_listeners(named["store"])
+        _erase(folders)
 
     store.barrier = watched
 
@@ -60,16 +66,25 @@ def _stem(agent: int) -> str:
     return f"graywire-torchrun-{os.stat('/proc/self/ns/pid').st_ino}-{agent}-"
 
 
-def _marks() -> list[Path]:
+def _links() -> list[Path]:
     with contextlib.suppress(OSError):
         links = _LINKS.glob(_stem(os.getpid()) + "*")
-        roots = (it.readlink() for it in links if it.lstat().st_uid == os.getuid())
-        return [mark for it in roots for mark in it.glob(f"call.*/{_EXITED}")]
+        return [it for it in links if it.lstat().st_uid == os.getuid()]
     return []
 
 
-def _rename(marks: list[Path], name: str) -> list[Path]:
-    for it in marks:
+def _returned() -> list[Path]:
+    """The folders of the calls that have returned."""
+    with contextlib.suppress(OSError):
+        roots = {it.readlink() for it in _links()}
+        return [mark.parent for it in roots for mark in it.glob(f"call.*/{_RETURNED}")]
+    return []
+
+
+def _erase(folders: list[Path]) -> None:
+    for it in folders:
+        shutil.rmtree(it, ignore_errors=True)
         with contextlib.suppress(OSError):
-            it.rename(it.with_name(name))
-    return [it.with_name(name) for it in marks]
+            it.parent.rmdir()
+    for it in _links():
+        it.unlink(missing_ok=True)

@@ -2,8 +2,8 @@
 
 `python test_snapshot_format.py VERSION`, with that release installed, makes a file of `stored/`.
 Version 1's is from 7c2265bb, and version 2's from 7b8df9d9. `2b` is from b3ef519f, which keeps the
-steps' digests beside the same records. The steps' arithmetic is exact, so every processor gives the
-same bits.
+steps' digests beside the same records, and `2c` from c39960d5, the last to keep no proof of descent.
+The steps' arithmetic is exact, so every processor gives the same bits.
 """
 
 import contextlib
@@ -30,12 +30,13 @@ from training import bits, init
 
 from graywire.torch import Refused, Run, train
 from graywire.torch._train import chance
+from graywire.torch._train.descent import NOTES
 from graywire.torch._train.packing import pack
 from graywire.torch._train.state import State
 
 STORED, STEPS = Path(__file__).with_name("stored"), 14
 #: Version 2 lists the attributes of PyTorch's objects, which its releases before 2.16 do not all have.
-VERSIONS = [1, 2, "2b"] if torch.__version__ >= "2.16" else [1]
+VERSIONS = [1, 2, "2b", "2c"] if torch.__version__ >= "2.16" else [1]
 
 
 def builder(mesh, seen, stops=()):
@@ -105,7 +106,8 @@ def test_stored_snapshots_open_whole(tmp_path, version, lost):
     unpack(STORED / f"snapshots-{version}.tar.xz", tmp_path)
     lost and shutil.rmtree(tmp_path / lost)
     assert start(tmp_path) == [(8, True)] * 2
-    assert not list(tmp_path.glob("*/*"))
+    # Those releases did not say which hosts had copies, so the run's end leaves an empty note.
+    assert all(it.name.startswith(NOTES) and not it.stat().st_size for it in tmp_path.glob("*/*"))
 
 
 def test_nor_are_they_lost_to_another_script_or_to_a_start_that_fails_before_its_commit(tmp_path):

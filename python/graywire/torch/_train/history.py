@@ -6,6 +6,7 @@ That needs no knowledge of where a script has hidden the state that did not come
 
 import collections
 import contextlib
+import logging
 import math
 import secrets
 import time
@@ -19,6 +20,8 @@ from graywire.torch._train.checksums import checksum
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import HISTORY, entries
 from graywire.torch._train.session import Session
+
+_log = logging.getLogger("graywire")
 
 #: A state of up to so many bytes is digested whole, however long that takes.
 _FEW_BYTES = 2**23
@@ -46,6 +49,7 @@ class History:
     def __init__(self, directory: Directory) -> None:
         self.directory, self.lineage = directory, ""
         self._slices, self._file = 1, HISTORY + secrets.token_hex(8)
+        self._has_warned = False
         #: By step. A host that returns may bring a second digest of one.
         self.rows = collections.defaultdict[int, set[Row]](set)
 
@@ -102,19 +106,31 @@ class History:
         return [folder / it for it in entries(folder) if it.startswith(HISTORY)]
 
     def _append(self, rows: set[Row]) -> bool:
-        """If the host's memory is full, only this process has the rows."""
-        lines = (" ".join(map(str, it)).encode() for it in rows)
+        """In a full memory each row becomes the name of an empty file, which needs no room."""
+        texts = (" ".join(map(str, it)).encode() for it in rows)
+        lines = [b"%b %08x" % (it, zlib.crc32(it, _FORM)) for it in texts]
         path = self.directory.folder(self.lineage).path / self._file
         with contextlib.suppress(OSError), open(path, "ab", buffering=0) as file:
             # A row that was cut short spoils no other.
-            data = b"".join(b"\n%b %08x" % (it, zlib.crc32(it, _FORM)) for it in lines)
-            return file.write(data) == len(data)
-        return False
+            if file.write(data := b"".join(b"\n" + it for it in lines)) == len(data):
+                return True
+        try:
+            for it in lines:
+                path.with_name(f"{path.name}.{it.hex()}").touch()
+        except OSError as error:
+            # A folder that has been deleted is made again by the next snapshot.
+            if not self._has_warned and not isinstance(error, FileNotFoundError):
+                self._has_warned = True
+                _log.warning("a new job could not compare this host's steps: %s", error)
+            return False
+        return True
 
 
 def _read(path: Path) -> Iterator[Row]:
     """The rows that are sound."""
-    with contextlib.suppress(FileNotFoundError, IsADirectoryError, PermissionError):
-        for text, _, check in (it.rpartition(b" ") for it in path.read_bytes().split(b"\n")):
+    with contextlib.suppress(FileNotFoundError, IsADirectoryError, PermissionError, ValueError):
+        _, _, named = path.name.removeprefix(HISTORY).partition(".")
+        data = bytes.fromhex(named) or path.read_bytes()
+        for text, _, check in (it.rpartition(b" ") for it in data.split(b"\n")):
             if text and check == b"%08x" % zlib.crc32(text, _FORM):
                 yield Row(*map(int, text.split()))

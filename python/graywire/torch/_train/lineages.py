@@ -6,9 +6,10 @@ conclusions from the same lists.
 """
 
 import enum
+import hashlib
 import os
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ import torch.distributed as dist
 
 from graywire.torch._train import records, watcher
 from graywire.torch._train.agreement import gather_late
+from graywire.torch._train.descent import Descent, Report, turn_of
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import entries, is_sound, mark, marks, read, unmark
 from graywire.torch._train.records import Ranks, Record, ranks_by_name
@@ -23,6 +25,8 @@ from graywire.torch._train.records import Ranks, Record, ranks_by_name
 #: A folder's marks: its call has returned; it has raised, and the process has yet to exit; the
 #: script or its wrapper is known to have gone on to something else.
 RETURNED, RAISED, ENDED = "returned", "raised", "ended"
+#: Its script has chosen to exit within a step, as after a save on a signal.
+QUIT = "quit"
 
 
 class Standing(enum.IntEnum):
@@ -50,6 +54,7 @@ class _Sighting(NamedTuple):
     is_own: bool
     marks: set[str]
     is_of_this_attempt: bool
+    is_of_this_launch: bool
     heads: list[Record]
 
 
@@ -60,6 +65,9 @@ class Lineages:
         self.directory, self.script, self.members = directory, script, members
         #: The mark of every call that the launcher's present worker has made.
         self.attempt = watcher.user(directory.launch.worker or os.getpid())
+        #: That of every call in this life of the launcher.
+        self.launch = "launch." + hashlib.sha256(directory.launch.run.encode()).hexdigest()[:16]
+        self.descent = Descent(directory)
         #: A later call's record of version 1 has the second.
         self.is_first, self.scripts = call == 1, (script, f"call {call} of {script}")
         self.standings: dict[str, Standing] = {}
@@ -70,18 +78,24 @@ class Lineages:
         self.unfinished: set[str] = set()
         #: Those of this attempt's earlier calls, which nobody expects this one to resume.
         self.past: set[str] = set()
+        #: Those that this life of the launcher has run, and those of them that a fault cut short.
+        self.launched: set[str] = set()
+        self.struck: set[str] = set()
+        #: For each lineage that has been passed over, why.
+        self.reasons: dict[str, str] = {}
 
     def search(self) -> Found | None:
         """The furthest snapshot that may be this call's, and all of whose pieces exist."""
         paths, own, seen = self._look()
         known = self.standings, self.spent, self.unfinished, self.is_first
-        rows, knowns = zip(*gather_late((seen, known)), strict=True)
+        told = gather_late((seen, known, self.descent.report(_boot())))
+        rows, knowns, reports = zip(*told, strict=True)
         for standings, spent, unfinished, is_first in knowns:
             for lineage, standing in standings.items():
                 self.standings[lineage] = max(standing, self.standings.get(lineage, standing))
             self.spent, self.unfinished = self.spent | spent, self.unfinished | unfinished
             self.is_first &= is_first
-        self._judge([it for row in rows for it in row.values()])
+        self._judge([it for row in rows for it in row.values()], reports)
         holders: dict[str, Ranks] = {}
         for step, lineage, teller in self._candidates(list(rows)):
             if lineage not in holders:
@@ -101,8 +115,19 @@ class Lineages:
         idle = self.furthest.keys() - self.passed_over().keys()
         self.spent = (self.spent | self.own() | (self.unfinished & (alike | idle))) - {lineage}
         path = self.directory.folder(lineage).path
-        mark(path, [self.attempt])
-        unmark(path, marks(path) - {self.attempt})
+        mark(path, wanted := {self.attempt, self.launch} | self.descent.adopt(lineage, path))
+        unmark(path, marks(path) - wanted)
+
+    def close(self, lineages: set[str], why: str) -> None:
+        """No job that hears of this loads them again, whatever host brings a copy."""
+        self.descent.close(lineages)
+        self._disown(lineages, why)
+
+    def leave(self, word: str, name: str) -> None:
+        """The call has ``RETURNED`` or ``ENDED``. All ranks give that end the same ``name``."""
+        for path in self._folders_of(left := self.own() | (self.spent if word == ENDED else set())):
+            mark(path, [word])
+        self.descent.end_call(left, name)
 
     def own(self) -> set[str]:
         return {it for it, standing in self.standings.items() if standing == Standing.OWN}
@@ -117,10 +142,6 @@ class Lineages:
         folders, rank = self.directory.all_folders(), self.directory.rank
         return [path for lineage, maker, path in folders if lineage in self.own() and maker == rank]
 
-    def mark_own(self, word: str) -> None:
-        for path in self._folders_of(self.own()):
-            mark(path, [word])
-
     def unmark_own(self, word: str) -> None:
         for path in self._folders_of(self.own()):
             unmark(path, [word])
@@ -128,8 +149,14 @@ class Lineages:
     def erase_spent(self, up_to: float) -> None:
         """Erases those that got no further than a step."""
         further = {it for it, head in self.furthest.items() if head.step > up_to}
+        self.descent.give_up(self.spent - further)
         self.directory.erase(self.spent - further)
         self.spent &= further
+
+    def _disown(self, lineages: set[str], why: str) -> None:
+        self.standings |= dict.fromkeys(lineages, Standing.FOREIGN)
+        self.reasons = dict.fromkeys(lineages, why) | self.reasons
+        self.spent, self.unfinished = self.spent | lineages, self.unfinished - lineages
 
     def _folders_of(self, lineages: set[str]) -> list[Path]:
         return [path for lineage, _, path in self.directory.all_folders() if lineage in lineages]
@@ -141,7 +168,7 @@ class Lineages:
     def _look(self) -> tuple[dict[str, Path], dict[tuple[str, int], Record], dict[str, _Sighting]]:
         """Folders go by keys that are equal only for ranks that see the very same one."""
         paths, own, seen = {}, dict[tuple[str, int], Record](), {}
-        boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+        boot, is_launched = _boot(), bool(self.directory.launch.run)
         mine = {it.path for it in self.directory.folders.values()}
         for lineage, maker, path in self.directory.all_folders():
             try:
@@ -151,10 +178,11 @@ class Lineages:
             paths[key := f"{boot} {found.st_dev} {found.st_ino} {path.name}"] = path
             own |= (its := {(lineage, it.step): it for it in records_in(path)})
             words, heads = marks(path), [it.head() for it in its.values()]
-            seen[key] = _Sighting(lineage, maker, path in mine, words, self.attempt in words, heads)
+            whose = self.attempt in words, is_launched and self.launch in words
+            seen[key] = _Sighting(lineage, maker, path in mine, words, *whose, heads)
         return paths, own, seen
 
-    def _judge(self, sightings: list[_Sighting]) -> None:
+    def _judge(self, sightings: list[_Sighting], reports: Iterable[Report]) -> None:
         folders = defaultdict(list)
         for it in sightings:
             folders[it.lineage].append(it)
@@ -163,14 +191,20 @@ class Lineages:
             for lineage, seen in folders.items()
             if (heads := [head for it in seen for head in it.heads])
         }
+        ours = {it for it, head in self.furthest.items() if self._concerns(head)}
+        # A lineage that has no record yet has marks, once some call has gone on in it.
+        begun = {it.lineage for it in sightings if turn_of(it.marks)} - self.furthest.keys()
+        marked = {it: set[str]().union(*(x.marks for x in folders[it])) for it in ours | begun}
+        self.descent.learn(reports, marked)
+        self.launched = {it.lineage for it in sightings if it.is_of_this_launch}
+        self.struck = {it for it in self.launched & ours if QUIT not in marked[it]}
         new = [it for it in self.furthest if it not in self.standings]
         self.standings |= dict.fromkeys(new, Standing.FOREIGN)
-        new = [it for it in new if self._concerns(self.furthest[it])]
+        new = [it for it in new if it in ours]
         earlier = {it for it in new if any(x.is_of_this_attempt for x in folders[it])}
         self.is_first &= not earlier
         for lineage in new:
-            head, seen = self.furthest[lineage], folders[lineage]
-            words = set().union(*(it.marks for it in seen))
+            head, seen, words = self.furthest[lineage], folders[lineage], marked[lineage]
             if lineage in earlier or words & {RETURNED, ENDED}:
                 for path in self._folders_of({lineage}):
                     mark(path, [ENDED])
@@ -185,6 +219,10 @@ class Lineages:
             elif head.script in self.scripts and head.members == self.members:
                 is_presumed = lineage in self.unfinished and not _have_all_raised(seen)
                 self.standings[lineage] = Standing.PRESUMED if is_presumed else Standing.DOUBTED
+        if finished := {it for it in ours - self.launched if _have_all_exited(folders[it])}:
+            self.close(finished, "its run has ended well")
+        stale = {it for it in ours if not self.descent.is_proven(it)}
+        self._disown(stale, "the run has since left that call, or gone back to a checkpoint")
 
     def _candidates(self, rows: list[dict[str, _Sighting]]) -> Iterator[tuple[int, str, int]]:
         """Each record's step and lineage, and a rank that has read it, the furthest first."""
@@ -216,8 +254,25 @@ class Lineages:
 
 
 def _have_all_raised(folders: list[_Sighting]) -> bool:
-    """No script goes on from a call unless every rank has left it."""
-    return all(RAISED in it.marks for it in folders if it.heads)
+    """No script goes on from a call unless every rank of its last job has left it."""
+    return all(RAISED in it for it in _last_marks(folders))
+
+
+def _have_all_exited(folders: list[_Sighting]) -> bool:
+    """A host marks that before it tells its peers, so without the mark no run has ended well."""
+    returned = [it for it in _last_marks(folders) if RETURNED in it]
+    return bool(returned) and all(it & {watcher.EXITED, watcher.AWAITING} for it in returned)
+
+
+def _last_marks(folders: list[_Sighting]) -> list[set[str]]:
+    """Of the folders that have a record from the lineage's last job."""
+    found = [it.marks for it in folders if it.heads]
+    last = max(map(turn_of, found))
+    return [it for it in found if turn_of(it) == last]
+
+
+def _boot() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text()
 
 
 def records_in(folder: Path) -> Iterator[Record]:

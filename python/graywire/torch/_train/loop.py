@@ -121,7 +121,7 @@ class _Training:
             if self.compare:
                 session.state.synchronize()
             allowed = _DIGESTS_SHARE * (step_s := time.monotonic() - began)
-            has_saved = precedence.has_saved(run, saved_at, at + 1)
+            has_saved = precedence.has_saved(snapshots, run, saved_at, at + 1)
             if snapshots.history.check(at, session if self.compare else None, allowed, has_saved):
                 due = saved_at = at + 1
             digested += min(time.monotonic() - began - step_s, 2 * allowed)
@@ -169,7 +169,8 @@ class _Training:
             compiling.load(saved.compiled if saved else {})
         run, session = self.rebuild(origin, saved.survey if saved else None)
         made, twin = self.fingerprint(session), Twin(None)
-        if saved and not precedence.lets_load(self.snapshots, run):
+        own, latest = precedence.latest(run)
+        if saved and not precedence.lets_load(self.snapshots, latest):
             return None
         if self.compare and not saved:
             warn_of_kernels(session)
@@ -192,8 +193,10 @@ class _Training:
             del second, other
             if not twin.session:
                 gc.collect()
-        if not self.snapshots.claim(made, self.given, Judge(self.snapshots.origins, session)):
+        judge = Judge(self.snapshots.origins, session)
+        if not self.snapshots.claim(made, self.given, judge, latest):
             return None
+        self.snapshots.note_checkpoint(own)
         self.origin = origin
         return run, session, twin, saved
 

@@ -2,6 +2,9 @@
 
 Each new checkpoint brings on a snapshot. So a snapshot's life is the steps that are known to have
 written none, and one more. A replay could overwrite a checkpoint from beyond that with an earlier one.
+
+That takes a replay to save where the first pass did, which a save on a signal or by a clock does not.
+So only the recovery from a fault has that life. A new start replays no step before a checkpoint.
 """
 
 from collections.abc import Callable
@@ -31,24 +34,33 @@ def complaint(run: Run) -> str:
     )
 
 
-def has_saved(run: Run, after: int, up_to: int) -> bool:
+def latest(run: Run) -> tuple[int, int]:
+    """The latest checkpoint's step, by this rank and by any. All ranks ask this together."""
+    own = first_step("latest", run.latest) if run.latest else 0
+    return own, max(gather_late(own))
+
+
+def has_saved(snapshots: Snapshots, run: Run, after: int, up_to: int) -> bool:
     """Whether the latest checkpoint may be of one of those steps."""
     try:
-        return run.latest is not None and after < run.latest() <= up_to
+        step = int(run.latest()) if run.latest else 0
     except Exception:
         # Another rank may be writing it just now.
         return True
+    snapshots.note_checkpoint(step)
+    return after < step <= up_to
 
 
-def lets_load(snapshots: Snapshots, run: Run) -> bool:
-    """Whether this build may load the fetched snapshot. All ranks ask this together."""
+def lets_load(snapshots: Snapshots, step: int) -> bool:
+    """Whether the fetched snapshot may be loaded, if the latest checkpoint is of that step."""
     lineages, lineage = snapshots.lineages, snapshots.keeper.lineage
     assert snapshots.record
-    end = snapshots.history.first_that_may_have_saved(snapshots.record.step) + 1
-    step = first_step("latest", run.latest) if run.latest else 0
-    if (step := max(gather_late(step))) > end:
-        snapshots.reasons[lineage] = f"there is a checkpoint of step {step}"
+    last = snapshots.record.step
+    if lineage in lineages.own() | lineages.struck:
+        last = snapshots.history.first_that_may_have_saved(last)
+    if step > (end := last + 1):
+        lineages.reasons[lineage] = f"there is a checkpoint of step {step}"
         lineages.spent |= set() if lineages.standings[lineage] == Standing.DOUBTED else {lineage}
         lineages.unfinished.discard(lineage)
         lineages.standings[lineage] = Standing.FOREIGN
-    return bool(step <= end)
+    return step <= end

@@ -23,7 +23,7 @@ from graywire.torch._train.history import CAUSES, History
 from graywire.torch._train.identity import Label
 from graywire.torch._train.judge import Judge
 from graywire.torch._train.keeper import Keeper
-from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
+from graywire.torch._train.lineages import ENDED, QUIT, RAISED, RETURNED, Lineages, Standing
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
 from graywire.torch._train.sources import Origins
@@ -75,8 +75,8 @@ class Snapshots:
         self.compared = ""
         #: What holds only during a second ``build`` for that lineage.
         self.second_build = contextlib.ExitStack()
-        #: For each lineage that has been passed over, why.
-        self.reasons: dict[str, str] = {}
+        #: What all ranks call the last search: a new lineage's name, and that of the call's end.
+        self.turn = ""
         #: The furthest step that a living rank knows to have committed.
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
@@ -96,7 +96,7 @@ class Snapshots:
             self.earlier = [*previous.earlier, previous.label._replace(made=previous.around.made)]
         self.previous = previous if not previous or previous.is_open else previous.previous
         if self.previous:
-            self.previous.lineages.mark_own(ENDED)
+            self.previous.lineages.leave(ENDED, self.previous.turn)
             self.previous.directory.close()
 
     def fetch(self) -> list[Stream]:
@@ -105,10 +105,10 @@ class Snapshots:
         Their memory is used again by the next snapshot. :meth:`claim` must come before any load.
         """
         self.second_build.close()
-        fresh, self.live = self._open(), {}
+        self.turn, self.live = self._open(), {}
         for _ in range(_MOST_SEARCHES):
             found = self.lineages.search()
-            self.keeper = Keeper(self.world, self.directory, found.lineage if found else fresh)
+            self.keeper = Keeper(self.world, self.directory, found.lineage if found else self.turn)
             self.history.recall(self.keeper.lineage)
             if not found:
                 self._begin_afresh()
@@ -120,10 +120,10 @@ class Snapshots:
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
-    def claim(self, made: dict[str, str], given: dict[str, str], judge: Judge) -> bool:
+    def claim(self, made: dict[str, str], given: dict[str, str], judge: Judge, latest: int) -> bool:
         """Whether what was fetched is this call's, by what ``build`` made from its first stream.
 
-        If not, the caller must fetch and build again.
+        If not, the caller must fetch and build again. ``latest`` is the latest checkpoint's step.
         """
         self.second_build.close()
         outer = judge.numbered(self.around._replace(given=given | self.around.given), self.earlier)
@@ -147,11 +147,14 @@ class Snapshots:
             odds, seconds = zip(*gather_late((sorted(odd)[:_MOST_NAMES], is_second)), strict=True)
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(odds) if it]:
                 if all(seconds):
-                    self.reasons[lineage] = f"it may be another call's, as {words[0]}{_line(odds)}"
+                    why = f"it may be another call's, as {words[0]}{_line(odds)}"
+                    self.lineages.reasons[lineage] = why
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
         elif record:
             self._check_replacements(judge, fixed)
+        if lineage in self._close_abandoned(latest):
+            return False
         self.has_claimed = True
         self.lineages.adopt(lineage)
         if record:
@@ -213,6 +216,10 @@ class Snapshots:
             dist.barrier()
             _lease.park()
 
+    def note_checkpoint(self, step: int) -> None:
+        """This rank's `latest` has given that."""
+        self.lineages.descent.note_checkpoint(step, self.keeper.folder.path)
+
     def end(self, error: BaseException | None) -> None:
         """Erases what nothing can need any more, and leaves the rest for other processes to take."""
         self.second_build.close()
@@ -223,8 +230,8 @@ class Snapshots:
             return
         is_launched = bool(self.directory.launch.run)
         if not error:
-            self.lineages.mark_own(RETURNED)
             self._reclaim()
+            self.lineages.leave(RETURNED, self.turn)
             # A launcher would start the script again if a rank were lost now.
             if not is_launched:
                 self._erase()
@@ -235,12 +242,33 @@ class Snapshots:
             # Every rank has left, and nothing but their job knew of the snapshots.
             self._erase()
         elif self.reached >= 0:
-            for path in self.lineages.held() if isinstance(error, Exception) else ():
-                mark(path, [RAISED])
+            for path in self.lineages.held():
+                mark(path, [RAISED] * isinstance(error, Exception))
+                mark(path, [QUIT] * isinstance(error, SystemExit))
             if runs.name():
                 _log.warning("%s", how_to_resume(self.directory.root))
         self.directory.close()
         atexit.register(self._exit, has_returned=not error)
+
+    def _close_abandoned(self, latest: int) -> set[str]:
+        """A run has gone back if a checkpoint that it had seen is gone when it is started again."""
+        lineages, fetched = self.lineages, self.keeper.lineage
+        ours = {it for it, standing in lineages.standings.items() if standing == Standing.PRESUMED}
+        seen = {
+            it: lineages.descent.checkpoint_of(it) for it in (ours | {fetched}) - lineages.own()
+        }
+        # With no checkpoint at all, a fault may have struck while the script replaced its only one.
+        gone = {it for it in seen if seen[it] > latest and (latest or it not in lineages.launched)}
+        if fetched in gone and not latest:
+            raise Refused(
+                f"this run's snapshot came after a checkpoint of step {seen[fetched]}, and `latest` "
+                "now finds none. Bring that back, or begin anew: give the run another GRAYWIRE_RUN, "
+                f"or remove {self.directory.stem} from each host's `memory`"
+            )
+        if gone:
+            why = f"the run has gone back from the checkpoint of step {max(map(seen.__getitem__, gone))}"
+            lineages.close(gone, f"{why} to that of step {latest}")
+        return gone
 
     def _check_replacements(self, judge: Judge, fixed: dict[str, str]) -> None:
         """One runs the script from its top, and may have come to another trial than the job is in."""
@@ -276,6 +304,7 @@ class Snapshots:
         if previous := self.previous:
             self.previous = None
             previous._reclaim(up_to=-1)
+            self.lineages.descent.give_up(previous.lineages.own())
             previous._erase()
             previous.directory.close()
             atexit.unregister(previous._exit)
@@ -310,7 +339,7 @@ class Snapshots:
                 self.is_untroubled, why = False, "every copy of some piece of it is lost"
             else:
                 theirs = f"it is of {len(head.members)} ranks in {head.script}"
-                why = self.reasons.get(lineage, f"it is another call's, as {theirs}")
+                why = self.lineages.reasons.get(lineage, f"it is another call's, as {theirs}")
                 if runs.name() and lineage in self.lineages.unfinished and self.reached < 0:
                     raise Refused(
                         f"this run has the name of another. Its snapshot of step {head.step} is not "
@@ -321,7 +350,7 @@ class Snapshots:
                 self._warn_once(
                     f"back to `start`, and not to the snapshot of step {head.step}: {why}"
                 )
-        seen = (self.lineages.own() | self.reasons.keys()) & self.lineages.furthest.keys()
+        seen = (self.lineages.own() | self.lineages.reasons.keys()) & self.lineages.furthest.keys()
         if self.reached >= 0 and not seen:
             self._warn_once(
                 f"back to `start`: every copy of step {self.reached}'s snapshot is lost"

@@ -21,6 +21,8 @@ _IDLE_S = 600
 USER = "user."
 #: A folder's mark: its process has exited with status 0, after its call had returned.
 EXITED = "exited"
+#: It stands in that one's place while torchrun waits to hear of the other hosts.
+AWAITING = "awaiting"
 
 
 def user(pid: int) -> str:
