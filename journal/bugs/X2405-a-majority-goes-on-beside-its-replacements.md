@@ -10,7 +10,7 @@ The old processes get `Superseded` when they next reach the store. Half of a job
 **Fix.** The replacements give way (`engine/shrinks/doubles.rs`). A rank whose old process may still run joins nothing, and nobody shrinks, while that process may be the job or become it. That is so if no process remains of the job, or of a claim that has been
 accepted, or if those that are gone and [whose votes are unknown](X2404-every-witness-of-a-shrink-is-lost.md) are a quorum. The first such rank of each server logs `barred`. A process is known to have ended if its exit was seen, however late; if it has read of its successor, and said so in the log; if its successor
 runs on the same kernel, with the same namespace of process ids or [the same network](X5002-restarted-containers-are-barred.md), and finds it gone; or by the launcher's word, `GRAYWIRE_PREDECESSORS_STOPPED`.
-The rule is about the job: old processes that are no quorum of it may still make calls in a subgroup of their own.
+That rule is about the job. [Subgroups have their own](HR5-a-replaced-minority-commits-beside-its-successors.md).
 
 Two other rules were considered. To make every shrink wait for the store brings K3 back, and does nothing for a job that is cut off after its shrink. To refuse only where more than half were replaced misses a shrunk job that is less than half, and refuses a lone server that holds most of the ranks.
 

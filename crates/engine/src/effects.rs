@@ -37,6 +37,8 @@ pub(crate) struct Effects {
     pub plans_small_calls: bool,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
+    /// The subgroups that may not be joined for now, each with the ranks that may be going on as it.
+    pub rivalled: BTreeMap<GroupId, Vec<Rank>>,
     /// For the collective that is being submitted: a digest of the errors from before the last resync
     /// that its caller has heard since. It matches only the calls of those who have heard the same.
     pub preface: Option<u64>,

@@ -2,6 +2,7 @@
 //! has yet to be told of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
@@ -56,7 +57,12 @@ impl History {
 
     /// Those that have been replaced since the rank last joined the job, and may still run.
     fn doubles(&self) -> impl Iterator<Item = u32> {
-        let (first, mut next) = (self.admitted.max(self.stopped_before), self.stage.incarnation);
+        self.doubles_from(self.admitted)
+    }
+
+    /// Those from the `first` on that have been replaced, and may still run.
+    fn doubles_from(&self, first: u32) -> impl Iterator<Item = u32> {
+        let (first, mut next) = (first.max(self.stopped_before), self.stage.incarnation);
         let shared = self.shared.range(first.min(next)..next).copied();
         shared.chain(std::iter::from_fn(move || {
             while next > first {
@@ -104,6 +110,18 @@ impl Processes {
     /// The ranks that have been replaced since they last joined the job, though the old process may still run.
     pub fn doubled(&self) -> impl Iterator<Item = Rank> {
         self.in_doubt.iter().copied().filter(|rank| self.histories[rank].doubles().next().is_some())
+    }
+
+    /// Whether any of these processes of a rank has been replaced, and may still run.
+    pub fn has_double(&self, rank: Rank, among: &Range<u32>) -> bool {
+        self.histories
+            .get(&rank)
+            .is_some_and(|it| it.doubles_from(among.start).any(|it| it < among.end))
+    }
+
+    /// The rank's latest incarnation that a view has had.
+    pub fn admitted(&self, rank: Rank) -> u32 {
+        self.histories.get(&rank).map_or(0, |it| it.admitted)
     }
 
     pub fn replacements(&self) -> u64 {

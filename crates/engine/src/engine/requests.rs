@@ -165,6 +165,8 @@ impl Engine {
         if self.has_to_deliver_before(id) {
             self.effects.delivering.insert(id);
         }
+        self.groups.fetch(id, &mut self.effects);
+        self.review_rivals_of(id);
         if let Some(group) = self.groups.fetch(id, &mut self.effects) {
             group.join(ticket, (intent, standing), request, &mut self.effects);
         }

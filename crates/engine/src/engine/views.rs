@@ -14,6 +14,7 @@ mod doubles;
 mod forks;
 mod outlived;
 mod petition;
+mod rivals;
 mod standoffs;
 mod steps;
 
@@ -61,6 +62,7 @@ pub(super) struct Views {
     /// Whether the requests that wait must be looked at again.
     has_news: bool,
     has_bar_moved: bool,
+    remnants: Vec<rivals::Remnant>,
 }
 
 /// A join of which a caller has been told, and the view that allowed it.
@@ -124,6 +126,7 @@ impl Views {
             standoff: None,
             has_news: false,
             has_bar_moved: false,
+            remnants: Vec::new(),
         }
     }
 
@@ -170,6 +173,7 @@ impl Engine {
         self.remember_retirements();
         self.views.view = Arc::clone(view);
         self.views.asked.clear();
+        self.remember_remnant();
         let members = view.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
         members.filter(|it| it.1 > 0).for_each(|(rank, it)| self.processes.admit(rank, it));
         self.links.multipath.set_left_out(self.effects.now, self.left_out());
@@ -193,6 +197,7 @@ impl Engine {
     /// Comes after each change in what is known of the job's processes or views.
     pub(super) fn review_processes(&mut self) {
         self.review_doubles();
+        self.review_rivals();
         (self.views.has_news, self.has_work) = (true, true);
     }
 

@@ -342,7 +342,9 @@ impl Group {
         let has_no_step = intent_of(&self.joiners) == Some(Intent::Resync(None));
         let must_wait =
             has_no_step && self.fence.awaits_record() || effects.delivering.contains(&self.id());
-        self.participant.set_barred(must_wait || effects.barred.iter().any(is_member));
+        let is_rivalled = effects.rivalled.contains_key(&self.id());
+        self.participant
+            .set_barred(must_wait || is_rivalled || effects.barred.iter().any(is_member));
         if has_no_step && self.fence.may_hide_a_commit() {
             self.require_step();
         }

@@ -45,6 +45,7 @@ mod replacements;
 mod replays;
 mod restarts;
 mod returns;
+mod rival_subgroups;
 mod rivals;
 mod settling;
 mod shrinks;

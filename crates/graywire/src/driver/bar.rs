@@ -12,6 +12,8 @@ use super::placement::Placement;
 
 const CAUSE: &str = "so much of the job was replaced unseen that the old processes may be going on by themselves; \
                      make sure that they have ended, and start the new ones again with GRAYWIRE_PREDECESSORS_STOPPED=true";
+const SUBGROUPS_CAUSE: &str = "a whole subgroup was replaced unseen, and its old processes may be going on by themselves; \
+                     make sure that they have ended, and start the new ones again with GRAYWIRE_PREDECESSORS_STOPPED=true";
 
 pub struct Bar {
     own: Rank,
@@ -22,12 +24,20 @@ pub struct Bar {
     placement: Placement,
     /// Whether the present problem of placement has been logged.
     has_told_of_placement: bool,
+    has_told_of_rivals: bool,
 }
 
 impl Bar {
     pub fn new(own: Rank, neighbours: &[Rank], placement: Placement) -> Self {
         let (neighbours, joins) = (neighbours.to_vec(), BTreeSet::new());
-        Self { own, neighbours, joins, placement, has_told_of_placement: false }
+        Self {
+            own,
+            neighbours,
+            joins,
+            placement,
+            has_told_of_placement: false,
+            has_told_of_rivals: false,
+        }
     }
 
     pub fn handle_process(&mut self, process: Process, network: u64) {
@@ -49,6 +59,11 @@ impl Bar {
             self.neighbours.clear();
             log.barred(barred.len(), CAUSE);
         }
+        if let Some(ranks) = engine.rivalled().filter(|it| it.first() == Some(&self.own))
+            && !std::mem::replace(&mut self.has_told_of_rivals, true)
+        {
+            log.barred(ranks.len(), SUBGROUPS_CAUSE);
+        }
         if !self.joins.is_empty()
             && !self.has_told_of_placement
             && let Some(problem) = self.placement.problem()
@@ -59,26 +74,23 @@ impl Bar {
     }
 
     /// Takes the end of any request, and gives the reason if it is a join that has timed out.
-    pub fn explain(
-        &mut self,
-        ended: Ticket,
-        result: &mut Result<Done, Error>,
-        barred: &BTreeSet<Rank>,
-    ) {
+    pub fn explain(&mut self, ended: Ticket, result: &mut Result<Done, Error>, engine: &Engine) {
         if self.joins.remove(&ended)
             && let Err(error @ Error::TimedOut(_)) = &*result
-            && let Some(reason) = describe(barred).or_else(|| self.placement.problem())
+            && let Some(reason) = describe(engine.barred().iter(), CAUSE)
+                .or_else(|| describe(engine.rivalled()?.iter(), SUBGROUPS_CAUSE))
+                .or_else(|| self.placement.problem())
         {
             *result = Err(Error::NotJoined(format!("{error}: {reason}")));
         }
     }
 }
 
-fn describe(barred: &BTreeSet<Rank>) -> Option<String> {
-    let first = barred.first()?;
-    let ranks = match barred.len() - 1 {
+fn describe<'a>(mut barred: impl Iterator<Item = &'a Rank>, cause: &str) -> Option<String> {
+    let first = barred.next()?;
+    let ranks = match barred.count() {
         0 => format!("rank {first}"),
         more => format!("rank {first} and {more} more"),
     };
-    Some(format!("{ranks} may not join, since {CAUSE}"))
+    Some(format!("{ranks} may not join, since {cause}"))
 }
