@@ -32,6 +32,7 @@ A detour keeps some of its route's next hops, and at least one. The daemons' nex
   So they are a list of hashes of 56 bits, sent in pages that each replace a range. A lost page costs one turn.
 - **Warnings must say how bad.** Otherwise a leaf could not choose between its own gray link and a dead one beyond the other spine.
 - **Half of the cables is the wrong count for a warning.** On FRR, in three tiers, a leaf had two cables to one spine and one to another. It kept a cable to the first in spite of its warning. My drawn fabrics had all been even.
+- **The shell must be replaced during a long reading.** With 40,000 routes by 32 next hops and busy cores, it ran out and removed the detours again and again: they were missing in 31 looks of 50. To replace it just before and after was not enough: with two such agents on those cores, it was 47.
 - **One refused detour must not remove the rest,** as the shell did after any error.
 
 ## Where no agent answers

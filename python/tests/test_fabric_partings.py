@@ -78,7 +78,7 @@ def test_two_crossed_uplinks_that_turn_gray_together_stay(stack):
 
 
 def test_a_restarted_agent_keeps_the_last_way_to_a_leaf(stack):
-    fabric, agents = watched(stack, 2)
+    fabric, agents = watched(stack, 3)
     fabric.nodes["l1"].ip("link set swu1 down")
     wait_for("one way is left", lambda: fabric.next_hops("l0", "l1") == {"swu0"})
     agents.processes["l0"].terminate()

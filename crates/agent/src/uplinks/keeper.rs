@@ -5,7 +5,7 @@
 
 use std::io::{self, Write};
 use std::process::Child;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::linux::routes::DETOUR_METRIC;
 use crate::process::shell;
@@ -21,17 +21,28 @@ for family in 4 6; do ip -$family route flush table all proto zebra metric "$met
 pub struct Keeper {
     shell: Child,
     ports: Vec<String>,
-    since: Duration,
+    since: Instant,
 }
 
 impl Keeper {
-    pub fn start(now: Duration, ports: Vec<String>) -> io::Result<Self> {
+    pub fn start(ports: Vec<String>) -> io::Result<Self> {
         let shell = shell(SCRIPT, &format!("{DETOUR_METRIC} {}", ports.join(" ")))?;
-        Ok(Self { shell, ports, since: now })
+        Ok(Self { shell, ports, since: Instant::now() })
     }
 
-    pub fn still_serves(&self, now: Duration, ports: &[String]) -> bool {
-        now < self.since + RENEWAL && self.ports == ports
+    pub fn still_serves(&self, ports: &[String]) -> bool {
+        self.since.elapsed() < RENEWAL && self.ports == ports
+    }
+
+    /// Replaces the shell, if that is due, so that long work does not pass for a pause. If no other
+    /// can be started, this one runs out.
+    pub fn renew(&mut self) {
+        if self.since.elapsed() >= RENEWAL {
+            self.since = Instant::now();
+            if let Ok(new) = Self::start(self.ports.clone()) {
+                std::mem::replace(self, new).dismiss();
+            }
+        }
     }
 
     pub fn dismiss(mut self) {

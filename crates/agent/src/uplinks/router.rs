@@ -14,6 +14,8 @@ use crate::log;
 #[derive(Default)]
 pub struct Router {
     table: Table,
+    /// The last, and the links that it was made for. It holds until they or the routes change.
+    choice: Option<(Choice, Vec<Link>)>,
     withdrawals: Withdrawals,
     keeper: Option<Keeper>,
     /// The ports that it has put in the state `testing`.
@@ -36,7 +38,7 @@ impl Router {
 
     /// Frees the table, which is not followed while nothing is faulty.
     pub fn rest(&mut self) {
-        self.table = Table::default();
+        (self.table, self.choice) = Default::default();
     }
 
     /// Makes the kernel's routing what `links` call for. That undoes an earlier agent's detours too.
@@ -47,19 +49,21 @@ impl Router {
         must_read: bool,
         tell: impl FnOnce(Decision),
     ) {
-        let read = if must_read { self.table.read() } else { Ok(()) };
+        let progress = || self.keeper.iter_mut().for_each(Keeper::renew);
+        let read = if must_read { self.table.read(progress) } else { Ok(()) };
         if read.is_err() {
             // Without routes, nothing stays out.
             (self.table, self.keeper) = Default::default();
         }
-        let mut choice = choose(links, self.table.learnt());
+        let last = self.choice.take().filter(|(_, old)| !must_read && old == links);
+        let mut choice = last.map_or_else(|| choose(links, self.table.learnt()), |it| it.0);
         self.withdrawals.review(now, links, self.table.learnt());
         let is_faulty =
             |port: &&u32| links.iter().any(|it| it.index == **port && it.loss_ppm.is_some());
         choice.avoided.extend(self.avoided.iter().filter(is_faulty));
         // The neighbours' detours are as urgent as this router's, so they are told first.
         tell(Decision { avoided: choice.avoided.clone(), warnings: choice.warnings.clone() });
-        let error = read.and(self.apply(now, links, &choice)).err().map(|it| it.to_string());
+        let error = read.and(self.apply(links, &choice)).err().map(|it| it.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != self.complaint) {
             log(format_args!("faulty uplinks cannot be taken out of routing: {error}"));
         }
@@ -70,25 +74,29 @@ impl Router {
                 false => say(*port, "put back into routing"),
             }
         }
-        self.avoided = choice.avoided;
+        self.avoided = choice.avoided.clone();
+        self.choice = Some((choice, links.into()));
     }
 
     /// Nothing is changed without a keeper. After a failure, the last one undoes everything.
-    fn apply(&mut self, now: Duration, links: &[Link], choice: &Choice) -> io::Result<()> {
+    fn apply(&mut self, links: &[Link], choice: &Choice) -> io::Result<()> {
         let out = &self.withdrawals.out;
         let names = Vec::from_iter(out.iter().copied().map(name_of));
         let is_needed = !choice.detours.is_empty() || !out.is_empty();
-        let mut old = self.keeper.take_if(|it| !is_needed || !it.still_serves(now, &names));
+        let mut old = self.keeper.take_if(|it| !is_needed || !it.still_serves(&names));
         if is_needed && self.keeper.is_none() {
-            self.keeper = Some(Keeper::start(now, names)?);
+            self.keeper = Some(Keeper::start(names)?);
         }
         for port in self.testing.extract_if(.., |it| !out.contains(it)) {
             recall(port);
         }
         // The new one answers for the detours from here on, however long they take.
         old.take_if(|_| is_needed).into_iter().for_each(Keeper::dismiss);
-        let refusal =
-            self.table.set_detours(&choice.detours).inspect_err(|_| self.keeper = None)?;
+        let progress = || self.keeper.iter_mut().for_each(Keeper::renew);
+        let refusal = self
+            .table
+            .set_detours(&choice.detours, progress)
+            .inspect_err(|_| self.keeper = None)?;
         old.into_iter().for_each(Keeper::dismiss);
         // A change of carrier ends the state, and so does a keeper.
         for link in links.iter().filter(|it| out.contains(&it.index)) {

@@ -58,7 +58,9 @@ pub struct Table {
 impl Table {
     /// Looks again. A list is no snapshot, and a daemon may change a route by deleting and adding it.
     /// So a route has gone only once two looks in a row have missed it.
-    pub fn read(&mut self) -> io::Result<()> {
+    ///
+    /// It calls `progress` for each route, as `set_detours` does for each change.
+    pub fn read(&mut self, mut progress: impl FnMut()) -> io::Result<()> {
         let mut objects = Objects::new();
         let listed = socket::list(RTM_GETNEXTHOP, &[0; OBJECT_HEADER_BYTES], |body| {
             objects.extend(format::object_id(body).map(|id| (id, body.into())));
@@ -77,6 +79,7 @@ impl Table {
         };
         let (mut routes, mut detours) = (BTreeMap::<_, Best>::new(), BTreeMap::new());
         socket::list(libc::RTM_GETROUTE, &[0; ROUTE_HEADER_BYTES], |body| {
+            progress();
             let Some(Head { destination, metric, origin }) = format::head(body) else { return };
             if origin == Origin::Detour {
                 detours.insert(destination, share(body).unwrap_or_default());
@@ -107,7 +110,11 @@ impl Table {
 
     /// Leaves the kernel with the `wanted` detours and no other, or else fails. If it refuses to add
     /// some, they are left out, and one of the reasons is returned.
-    pub fn set_detours(&mut self, wanted: &Detours) -> io::Result<Option<io::Error>> {
+    pub fn set_detours(
+        &mut self,
+        wanted: &Detours,
+        mut progress: impl FnMut(),
+    ) -> io::Result<Option<io::Error>> {
         let (mut copied, mut changes) = (BTreeMap::new(), Vec::new());
         for (to, ports) in wanted {
             let route = self.routes.get(to).filter(|it| it.metric > DETOUR_METRIC);
@@ -118,7 +125,8 @@ impl Table {
             }
             copied.insert(*to, paths.clone());
         }
-        let additions = changes.iter().map(|&(to, by)| format::detour(to, Some(by)));
+        let additions =
+            changes.iter().inspect(|_| progress()).map(|&(to, by)| format::detour(to, Some(by)));
         let (flags, mut refusal) = (libc::NLM_F_CREATE | libc::NLM_F_REPLACE, None);
         for (at, error) in socket::change(libc::RTM_NEWROUTE, flags, additions)? {
             copied.remove(&changes[at].0);
@@ -127,7 +135,7 @@ impl Table {
         let earlier = std::mem::replace(&mut self.copied, copied);
         let unlisted = earlier.keys().filter(|it| !self.detours.contains_key(it));
         let stale = self.detours.keys().chain(unlisted).filter(|it| !self.copied.contains_key(it));
-        let removals = stale.map(|to| format::detour(*to, None));
+        let removals = stale.inspect(|_| progress()).map(|to| format::detour(*to, None));
         let mut errors =
             socket::change(libc::RTM_DELROUTE, 0, removals)?.into_iter().map(|it| it.1);
         errors.find(|it| it.raw_os_error() != Some(libc::ESRCH)).map_or(Ok(refusal), Err)

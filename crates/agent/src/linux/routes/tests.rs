@@ -31,7 +31,7 @@ fn three_ports() -> Option<[u32; 3]> {
 
 fn read() -> Table {
     let mut table = Table::default();
-    table.read().unwrap();
+    table.read(|| ()).unwrap();
     table
 }
 
@@ -49,22 +49,22 @@ fn a_detour_that_is_refused_spoils_no_other_of_its_batch_and_leaves_no_stale_one
     let hops = format!("{BGP} nexthop via 10.0.0.1 nexthop via 10.1.0.1");
     ip(&String::from_iter((0..200).map(|it| format!("route add 11.0.{it}.0/24 {hops}\n"))));
     let wanted = all_by(&read(), &ports[..1]);
-    assert!(read().set_detours(&wanted).unwrap().is_none());
+    assert!(read().set_detours(&wanted, || ()).unwrap().is_none());
     assert_eq!((detours().len(), detours()), (200, wanted));
 
     let mut wanted = all_by(&read(), &ports[1..2]);
     let odd = *wanted.keys().nth(130).unwrap();
     // No next hop has this port.
     wanted.insert(odd, [u32::MAX].into());
-    assert!(read().set_detours(&wanted).unwrap().is_some());
+    assert!(read().set_detours(&wanted, || ()).unwrap().is_some());
     wanted.remove(&odd);
     assert_eq!(detours(), wanted);
 
     let mut table = read();
-    table.set_detours(&Detours::new()).unwrap();
+    table.set_detours(&Detours::new(), || ()).unwrap();
     assert!(detours().is_empty());
     // Another has removed them first.
-    table.set_detours(&Detours::new()).unwrap();
+    table.set_detours(&Detours::new(), || ()).unwrap();
 }
 
 #[test]
@@ -92,18 +92,18 @@ fn routes_of_every_form_get_detours_beside_odd_ones_and_then_need_no_change() {
         assert_eq!(Vec::from_iter(table.learnt().map(|it| it.ports)), [&ports; 5]);
         for kept in [&ports[1..], &ports[..1], &ports[1..]] {
             let wanted = all_by(&table, kept);
-            assert!(table.set_detours(&wanted).unwrap().is_none());
+            assert!(table.set_detours(&wanted, || ()).unwrap().is_none());
             assert_eq!(detours(), wanted);
-            table.read().unwrap();
+            table.read(|| ()).unwrap();
             let notices = Notices::open().unwrap();
             // The kernel adds routes of its own as addresses settle, so one quiet try will do.
-            assert!((0..20).any(|_| table.set_detours(&wanted).is_ok() && !notices.take()));
+            assert!((0..20).any(|_| table.set_detours(&wanted, || ()).is_ok() && !notices.take()));
         }
         let copy = ip("route show 11.0.0.0/24 proto zebra");
         for part in ["src 10.0.0.2", "mtu 1400", "via 10.1.0.1 dev e1 weight 3"] {
             assert!(copy.contains(part), "{copy}");
         }
-        table.set_detours(&Detours::new()).unwrap();
+        table.set_detours(&Detours::new(), || ()).unwrap();
         assert!(detours().is_empty());
     }
 }
@@ -114,8 +114,8 @@ fn a_detour_follows_its_routes_gateway_and_yields_to_a_route_that_was_not_learnt
     let mut table = Table::default();
     let mut after = |change: String| {
         ip(&change);
-        table.read().unwrap();
-        table.set_detours(&all_by(&table, &ports[..1])).unwrap();
+        table.read(|| ()).unwrap();
+        table.set_detours(&all_by(&table, &ports[..1]), || ()).unwrap();
         ip("route show proto zebra")
     };
     for gateway in ["10.0.0.1", "10.0.0.7"] {
@@ -138,7 +138,7 @@ fn a_route_has_gone_only_once_two_looks_have_missed_it() {
         ("flush", 0, false),
     ] {
         ip(&format!("route {verb} 11.0.0.0/24 via 10.0.0.1 {BGP}"));
-        table.read().unwrap();
+        table.read(|| ()).unwrap();
         assert_eq!((table.learnt().count(), table.is_in_doubt()), (count, is_in_doubt));
     }
 }
