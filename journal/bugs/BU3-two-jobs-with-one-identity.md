@@ -13,7 +13,8 @@ A wrapper's next trial used to take the place of a rank that was killed in mid-t
 [Trials that look alike](../trials-that-look-alike.md) has the rule, and shows that these cannot be told from one job:
 
 - One launch or one store, by hand, and two static torchruns of one script that start together on one port.
-- One command with the same variables that a wrapper runs twice, or the next child of a parent, if the first ended on one rank before it had joined.
+- One command with the same variables that a wrapper runs twice, if the first ended on one rank before it had imported Graywire, or the next child of a parent, if the first began no start. Any later end is now [counted](../counting-runs.md).
+  An earlier one leaves only page faults, and so does a download on rank 0, so to ask for a word there would refuse a most common script. That was not built.
 - A trial that differs only in a variable, and ends before it has imported Graywire. So does a wrapper's preparation on one rank.
 - Children that run trials side by side, since one may be a helper. A `fold1.yaml` on rank 1 whose trial 0 took too few page faults to be noticed.
 - Two `mpirun`s of version 5 across machines, with one host name, process id, key and `MASTER_ADDR`.

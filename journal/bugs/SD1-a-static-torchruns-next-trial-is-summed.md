@@ -16,11 +16,13 @@ A calendar counts only if it lies within the round. The agents' store could not 
 
 **A failed attempt.** A late agent's variables were compared too, less those that place it. That refused a node which was started again from a new `ssh` session (SG3), and was undone. A list of sessions' variables would never be complete.
 
-**What is left.** A late agent that differs only in a file or a variable is also one that has been started again, which Gloo allows.
+**A word in place of evidence.** A late agent that differs only in a file or a variable is also one that has been started again, which Gloo allows. While the others' first workers have had no job, it is now refused whatever it runs, and a retry needs a `GRAYWIRE_ATTEMPT`.
+
+**What is left.** After a job, or a restart of the workers, a late agent with the others' arguments is still let in. That is how a node comes back when its container is restarted.
 Two nodes that start different trials at the same time are also one job whose nodes each have their own paths. A loop that goes on after the refusal comes to that, a trial apart. To refuse either would refuse its healthy twin, as in [BU3](BU3-two-jobs-with-one-identity.md).
 A late agent with a wrong clock is missed if it is late by less than the round.
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`, whose case with a variable is expected to fail, and whose last is the healthy twin. Also `test_nor_when_the_refused_workers_have_been_started_again` and `test_an_agent_is_found_late_whatever_its_clock`. The first of those is SG1's, and sums 1001 without the fix. For SG3, `test_a_static_node_may_be_started_again_from_another_login`, which is refused without it.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`, whose last case is the healthy twin, with a name. Also `test_nor_when_the_refused_workers_have_been_started_again` and `test_an_agent_is_found_late_whatever_its_clock`. The first of those is SG1's, and sums 1001 without the fix. For SG3, `test_a_static_node_may_be_started_again_from_another_login`, which now has a name too.
 `python/tests/test_identity_agents.py`, `test_static_nodes_with_other_arguments_and_clocks_are_one_job`.
 
-**Cost.** One more round of polls, of at most 0.25 s each, when the agents differ. An agent that is started again needs a `GRAYWIRE_LAUNCH` if its arguments are not the others'.
+**Cost.** One more round of polls, of at most 0.25 s each, in the first start of several static agents, or when they differ. An agent that is started again needs a name before the first job, or if its arguments are not the others'.

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from graywire import _native
 
 TWO_RUNS = "under static torchruns that may be of two runs"
-_ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH"
+_ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH or GRAYWIRE_ATTEMPT"
 
 
 #: Two dates by rank 0's calendar, between which all the cards were written.
@@ -39,6 +39,8 @@ class Card(NamedTuple):
     date: float = 0.0
     #: Stands for all the names that it was given, its ``GRAYWIRE_ATTEMPT`` among them.
     names: str = ""
+    #: Whether its static torchrun has yet to have a job, or to start its workers again.
+    is_agents_first: bool = False
 
     @classmethod
     def read(cls, text: str) -> "Card":
@@ -57,10 +59,12 @@ class Card(NamedTuple):
     def problem_beside(self, rank: int, other: "Card", others_rank: int, span: Span) -> str | None:
         """Why these two processes cannot begin a job together, if they cannot."""
         both = f"rank {rank} runs {self.script}, and rank {others_rank} runs {other.script}"
-        how = " with other arguments or in another directory" * (self.script == other.script)
+        is_one_script = self.script == other.script
         if self.origin and other.origin and not _native.are_one_program(self.origin, other.origin):
+            how = " with other arguments or in another directory" * is_one_script
             return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
         if self.agent and self.agent != other.agent and self._is_another_run(other, span):
+            how = ", one of them by an agent that came late" * is_one_script
             return f"{both}{how}, {TWO_RUNS}; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, others_rank, other.turn)
 
@@ -77,9 +81,14 @@ class Card(NamedTuple):
         return _native.compare_turns(rank, self.turn, None, first.turn)
 
     def may_be_another_trial(self, other: "Card") -> bool:
-        """Whether two static torchruns' agents were started in ways that a sweep's trials might be."""
+        """Whether one of two static torchruns' agents would be a sweep's next trial if it were late.
+
+        Before any job, that is as likely as a retry. After one, it takes other arguments.
+        """
         if not (self.agent and other.agent) or self.agent == other.agent:
             return False
+        if self.is_agents_first and other.is_agents_first:
+            return True
         has_origins = bool(self.origin and other.origin)
         return has_origins and not _native.are_alike(self.origin, other.origin)
 

@@ -57,7 +57,7 @@ def describe_command() -> None:
     _native.count_run(readable(os.environ))
 
 
-def caller() -> tuple[int, int, int, tuple[int, int, int]]:
+def caller() -> tuple[int, int, int, tuple[int, int, int, bool]]:
     """This thread's place in the program, the process's number as a child, its restarts and its threads."""
     lines = []
     for frame, line in traceback.walk_stack(inspect.currentframe()):
@@ -75,6 +75,7 @@ def caller() -> tuple[int, int, int, tuple[int, int, int]]:
         _mark(own),
         functools.reduce(operator.or_, map(_mark, others), 0),
         _CHANCE + os.getpid(),
+        threading.current_thread() is not threading.main_thread(),
     )
     return (
         site,

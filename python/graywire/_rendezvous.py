@@ -126,6 +126,9 @@ class Rendezvous:
         self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
         self._knocks: list[Any] = []
         self._has_offer = False
+        # A job beside another would take that one's port.
+        is_only = scope.is_launchers and all(it._is_closed for it in list(worlds.values()))
+        self._given_port = env.get("GRAYWIRE_STORE_PORT", "") if is_only else ""
         #: By the calendar, if rank 0 has made a second offer.
         self._asked_again_at = 0.0
         key = env.get("GRAYWIRE_KEY")
@@ -191,7 +194,7 @@ class Rendezvous:
             "GRAYWIRE_KEY": key,
             "GRAYWIRE_FABRIC": "",
             "GRAYWIRE_STORE": "",
-            "GRAYWIRE_STORE_PORT": str(job.port or ""),
+            "GRAYWIRE_STORE_PORT": str(job.port or self._given_port),
             "MASTER_ADDR": job.host,
             "MASTER_PORT": "",
         }
@@ -271,11 +274,12 @@ class Rendezvous:
         if (found.is_steady or found.confirm) and is_callers and agent.is_there():
             # Other launchers' ranks may come to this store, so it is the agents that vouch.
             self._round = found = found._replace(name="", agent=agent)
-        if found.is_open and not is_named:
+        if found.is_open and not any(names):
             self._card = self._card._replace(
                 agent=agent.name,
                 agent_began=agent.began,
                 task_began=agent.task_began,
+                is_agents_first=not _joined and env.get("TORCHELASTIC_RESTART_COUNT") == "0",
             )
         if found.store and is_lent and not has_callers_prefix(store, ask):
             self._server, store = (

@@ -7,8 +7,9 @@ import time
 
 import pytest
 from launchers import Site
+from test_identity_names import known
 from test_rendezvous import free_port
-from test_uninvited import PATIENT, PROGRAM, sweep_at_rank_0s_store
+from test_uninvited import PATIENT, PROGRAM, RETRY, sweep_at_rank_0s_store
 
 #: Each trial has its value from a file, so nothing but their order tells them apart.
 TRIALS = "for it in 1 1000 1000000; do echo $it > value$R; $PYTHON script.py; done; true"
@@ -239,3 +240,12 @@ def test_a_replacement_finds_its_job_though_it_comes_first_to_an_emptied_store(s
     time.sleep(2)
     os.kill(survivor, signal.SIGCONT)
     assert site.hear("end-0", "end-1") == ["False", "True"]
+
+
+@known("TR12: PyTorch's store has ended with rank 0, and the survivors do not look for another")
+def test_known_issue_a_retry_replaces_the_rank_0_that_served_pytorchs_store(backend):
+    program = OWN_INIT.replace("if RANK and not", "if not RANK and not")
+    backend.program("script.py", program.replace("halfway-0", "halfway-1").replace("=600", "=10"))
+    own = f"unset TORCHELASTIC_USE_AGENT_STORE; export MASTER_PORT={free_port()}"
+    backend.launch("srun", f"{own}; {RETRY}", GRAYWIRE_ATTEMPT="one", GRAYWIRE_JOIN_TIMEOUT=10)
+    assert backend.hear("1-1") == ["[2, 2, 2, 2]"]

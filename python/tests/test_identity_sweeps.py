@@ -161,16 +161,9 @@ def test_known_issue_a_rank_may_start_the_others_afresh_for_each_job(site):
     assert site.hear("first-0", "second-0") == ["2", "2"]
 
 
-@pytest.mark.parametrize(
-    "difference",
-    [
-        "an argument",
-        pytest.param("a variable", marks=known("SD1: a node's variables may be its own")),
-        None,
-    ],
-)
+@pytest.mark.parametrize("difference", ["an argument", "a variable", "nothing that shows", None])
 def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed(site, difference):
-    """But the same one does, when it is started again."""
+    """But the same one does, when it is started again and has a name."""
     site.program(
         "script.py",
         """
@@ -184,6 +177,7 @@ def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_faile
         place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
         argument = f"seed={seed * (difference == 'an argument')}"
         variables = dict(SEED=seed * (difference == "a variable"), NODE_RANK=node)
+        variables |= {} if difference else dict(GRAYWIRE_ATTEMPT="one")
         return site.spawn(*site.torchrun, *place, "script.py", argument, **variables)
 
     agent(0, 0), agent(1, 0).wait(), agent(1, 1)
@@ -225,7 +219,8 @@ def test_a_static_node_may_be_started_again_from_another_login(site):
     def agent(node, login):
         place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
         session = f"192.0.2.9 {50000 + login} 192.0.2.{1 + node} 22"
-        return site.spawn(*site.torchrun, *place, "script.py", SSH_CONNECTION=session)
+        variables = dict(SSH_CONNECTION=session, GRAYWIRE_ATTEMPT="one")
+        return site.spawn(*site.torchrun, *place, "script.py", **variables)
 
     agent(0, 0), agent(1, 1).wait(PATIENCE_S), agent(1, 2)
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
@@ -494,8 +489,7 @@ def test_but_an_idle_event_loop_is_no_trial(site):
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
-@known("SB6: the other thread may also be an idle event loop beside a sound job")
-def test_known_issue_or_if_only_one_rank_has_begun_both(site):
+def test_or_if_only_one_rank_has_begun_both(site):
     site.program(
         "script.py",
         """
@@ -504,6 +498,19 @@ def test_known_issue_or_if_only_one_rank_has_begun_both(site):
         second = lambda: (wait("both"), job("sum", 1000))
         [threading.Thread(target=it).start() for it in [first, second][: RANK + 1]]
         wait(f"sum-{RANK}")
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SB6: these are also the threads of a job whose rank 1 joins from an event loop")
+def test_known_issue_or_if_one_of_them_is_the_main_thread(site):
+    site.program(
+        "script.py",
+        """
+        import threading
+        threading.Thread(target=job, args=("sum", 1000)).start() if RANK else job("sum", 1)
         """,
     )
     site.launch("srun", "exec $PYTHON script.py")
@@ -544,8 +551,7 @@ def test_known_issue_or_of_several_processes(site):
     assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
 
 
-@known("SB6: these are the threads of one job whose ranks each have a function of their own")
-def test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin(site):
+def test_so_are_they_if_the_other_thread_has_yet_to_begin(site):
     site.program(
         "script.py",
         """
@@ -555,7 +561,7 @@ def test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin(site):
         threading.Thread(target=[first, second][RANK]).start(), wait(f"sum-{RANK}")
         """,
     )
-    site.launch("srun", "exec $PYTHON script.py")
+    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 

@@ -83,7 +83,7 @@ fn find_site(settings: &Settings, countdown: Countdown) -> Result<Site, Error> {
 }
 
 impl Reservation {
-    /// Call it on the master, with the job's key. The port is one of the settings' `ports`.
+    /// Call it on the master, with the job's key. The port is the settings' `store_port`, or else one of their `ports`.
     pub fn new(settings: &Settings) -> Result<Self, Error> {
         let countdown = Countdown::start(settings.join_timeout);
         let site = find_site(settings, countdown)?;
@@ -94,8 +94,11 @@ impl Reservation {
                     .into(),
             ));
         }
-        let listener = ports::bind_one(site.bound, settings.ports.as_ref(), Server::listen)
-            .during(SETTING_UP)?;
+        let listener = match settings.store_port {
+            Some(_) => site.listen(settings.key, countdown),
+            None => ports::bind_one(site.bound, settings.ports.as_ref(), Server::listen),
+        };
+        let listener = listener.during(SETTING_UP)?;
         let port = listener.local_addr().during(SETTING_UP)?.port();
         let site = Site { port, ..site };
         let terms = terms(settings, "", &site);

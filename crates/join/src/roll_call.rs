@@ -40,12 +40,15 @@ impl Firsts {
         let start = turns.clone().find_map(|it| it.start);
         let child = turns.clone().find_map(|it| it.child);
         let threads = turns.clone().next().unwrap_or_default().threads;
+        let spawned =
+            turns.clone().map(|it| it.threads).find(|it| it.is_spawned).unwrap_or(threads);
         let runs =
             turns.clone().max_by_key(|it| (it.has_gap(), it.runs.is_some())).and_then(|it| it.runs);
         let is_new = |it: Turn| {
             it.jobs.joined == 0
                 && it.runs.zip(runs).is_none_or(|(own, first)| own.fits(first))
                 && !it.threads.are_crossed_with(threads)
+                && !it.threads.are_crossed_with(spawned)
                 && it.tries.is_none_or(|it| it.failed == 0)
                 && it.start.or(start) == start
                 && it.child.zip(child).is_none_or(|(own, first)| own.number == first.number)

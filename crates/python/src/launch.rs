@@ -44,9 +44,14 @@ pub fn set_command(
 
 /// Where in its program this thread is.
 pub fn caller(py: Python<'_>) -> PyResult<Caller> {
-    let (site, child, restarts, (own, others, process)) =
+    let (site, child, restarts, (own, others, process, is_spawned)) =
         py.import("graywire._command")?.call_method0("caller")?.extract()?;
-    Ok(Caller { site, child, restarts, threads: graywire::Threads { own, others, process } })
+    Ok(Caller {
+        site,
+        child,
+        restarts,
+        threads: graywire::Threads { own, others, process, is_spawned },
+    })
 }
 
 /// This process's origin as text, its script, whether it is wrapped, and its task.

@@ -61,15 +61,18 @@ pub struct Threads {
     pub others: u64,
     /// Stands for the process, whose threads may be the ranks of one job.
     pub process: u64,
+    /// Whether the caller is another thread than the main one.
+    pub is_spawned: bool,
 }
 
 impl Threads {
-    /// Whether each caller's counterpart is another thread of the other's process.
+    /// Whether each caller's counterpart may be another thread of the other's process. A spawned
+    /// thread's may have yet to begin, or have ended.
     pub fn are_crossed_with(self, other: Self) -> bool {
+        let are_seen = self.own & !other.others == 0 && other.own & !self.others == 0;
         self.process != other.process
             && self.own != other.own
-            && self.own & !other.others == 0
-            && other.own & !self.others == 0
+            && (are_seen || self.is_spawned && other.is_spawned)
             && self.own.min(other.own) > 0
     }
 }
