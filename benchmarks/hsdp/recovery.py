@@ -12,7 +12,6 @@ one spare. Every step of every rank must leave the weights of a plain loop, and 
 import argparse
 import collections
 import contextlib
-import importlib
 import itertools
 import json
 import multiprocessing
@@ -30,6 +29,7 @@ from pathlib import Path
 from typing import Any
 
 from graywire.run import __main__ as launcher
+from graywire.run import preload
 
 HANG_S = 120
 #: Within each host's working directory.
@@ -243,8 +243,7 @@ def main() -> None:
     options = parser.parse_args()
     options.width = options.width or (128 if options.trial == "kills" else 1152)
     options.count = options.count or {"cost": 60, "faults": 3, "kills": 334}[options.trial]
-    for name in launcher.PRELOADED:
-        importlib.import_module(name)
+    preload.load([])
     for layout in options.layouts.split(","):
         {"cost": cost, "faults": faults, "kills": kills}[options.trial](options, layout)
 

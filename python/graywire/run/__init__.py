@@ -4,6 +4,7 @@
 |---|---|
 | ``options`` | The command line |
 | ``forker`` | The process that has imported PyTorch, and forks the ranks |
+| ``preload`` | What may be imported before the forks |
 | ``script`` | How a fork becomes the process that torchrun would have started |
 | ``link`` | The sockets, and the key |
 | ``copies`` | What this host has of the run's snapshots, and their end |

@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import functools
-import importlib
 import logging
 import os
 import secrets
@@ -15,6 +14,7 @@ import time
 
 from torch.distributed.run import determine_local_world_size
 
+from graywire.run import preload
 from graywire.run.agreement import Agreement
 from graywire.run.forker import Forker
 from graywire.run.host import Host
@@ -28,9 +28,6 @@ from graywire.torch._train import runs
 
 _log = logging.getLogger("graywire.run")
 
-#: What most scripts import, or PyTorch does for them in their first step.
-PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
-
 
 def main() -> int:
     _log.addHandler(handler := logging.StreamHandler())
@@ -40,8 +37,16 @@ def main() -> int:
     options = parse()
     # Asked in any other way whether there is a GPU, PyTorch starts CUDA, which no fork can use.
     os.environ.setdefault("PYTORCH_NVML_BASED_CUDA_CHECK", "1")
-    for name in filter(None, [*PRELOADED, *options.preload.split(",")]):
-        importlib.import_module(name)
+    try:
+        options.size = determine_local_world_size(options.nproc_per_node)
+    except ValueError as error:
+        sys.exit(str(error))
+    if options.size > 1 and "OMP_NUM_THREADS" not in os.environ:
+        os.environ["OMP_NUM_THREADS"] = "1"
+        # Libraries size their pools as they are loaded, and reading the flags has loaded some.
+        if __name__ == "__main__":
+            os.execv(sys.executable, sys.orig_argv)
+    preload.load([it for it in options.preload.split(",") if it])
     forker, launcher, end = Forker(options), None, Exit(1, "", is_over=options.hosts == 1)
     try:
         with _reserve() as port, contextlib.closing(Link(options)) as link:
@@ -63,7 +68,7 @@ def main() -> int:
 
 
 def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int) -> Launcher:
-    name, size = secrets.token_hex(6), determine_local_world_size(options.nproc_per_node)
+    name, size = secrets.token_hex(6), options.size
     rules = Rules(*(getattr(options, it) for it in Rules._fields))
     if rules.leeway and rules.quorum > rules.hosts:
         tie = ", or one fewer with the host that has --node-rank 0"
@@ -134,8 +139,6 @@ def _variables(
         "TORCHELASTIC_USE_AGENT_STORE": True,
         "TORCH_NCCL_ASYNC_ERROR_HANDLING": os.getenv("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
     }
-    if size > 1 and "OMP_NUM_THREADS" not in os.environ:
-        values["OMP_NUM_THREADS"] = 1
     return {name: str(value) for name, value in values.items()}
 
 

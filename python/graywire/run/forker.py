@@ -10,6 +10,7 @@ import contextlib
 import ctypes
 import fcntl
 import gc
+import ipaddress
 import json
 import os
 import secrets
@@ -20,7 +21,6 @@ import sys
 from collections.abc import Iterator
 from typing import Any, NamedTuple, NoReturn
 
-import torch
 import torch.distributed as dist
 
 from graywire import _lease
@@ -29,13 +29,14 @@ from graywire.run import script
 #: The rank of the process that serves PyTorch's store.
 STORE = -1
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+_MFD_CLOEXEC = 1
 
 
 class Forker:
     """The launcher's end. Reports are ``[what, start, rank, pid, detail]``, from the forker or a rank."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        self.lease = _lease.Lease(os.memfd_create(f"graywire-lease-{secrets.token_hex(8)}"))
+        self.lease = _lease.Lease(_memory_file(f"graywire-lease-{secrets.token_hex(8)}"))
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         (self.pipe, pipe), self._partial = os.pipe(), b""
         os.set_blocking(self.pipe, False)
@@ -223,13 +224,26 @@ def _signal(group: int, number: int) -> None:
         os.killpg(group, number)
 
 
+def _memory_file(name: str) -> int:
+    """Conda's Python has no ``os.memfd_create``."""
+    if (file := ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return int(file)
+
+
+def _serve_store(host: str, port: int) -> dist.TCPStore:
+    """PyTorch would listen on every address, even for a job that meets on the loopback."""
+    family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+    if not ipaddress.ip_address(address[0]).is_loopback:
+        return dist.TCPStore("127.0.0.1", port, is_master=True, wait_for_workers=False)
+    file = socket.create_server(address, family=family).detach()
+    return dist.TCPStore(host, port, is_master=True, wait_for_workers=False, master_listen_fd=file)
+
+
 def _run(options: argparse.Namespace, variables: dict[str, str]) -> NoReturn:
     os.environ.update(variables)
     if int(variables["RANK"]) == STORE:
-        port = int(variables["MASTER_PORT"])
-        _store = dist.TCPStore("127.0.0.1", port, is_master=True, wait_for_workers=False)
+        _store = _serve_store(variables["MASTER_ADDR"], int(variables["MASTER_PORT"]))
         while True:
             signal.pause()
-    if "OMP_NUM_THREADS" in variables:
-        torch.set_num_threads(1)
     script.run(options)

@@ -12,12 +12,11 @@ import sys
 import types
 from typing import Any, NoReturn
 
-import numpy as np
-import torch
 from torch.distributed.elastic.utils import macros
 
 from graywire import _lease
 from graywire._plugin import REPORTS_JOINS
+from graywire.run import preload
 
 
 def run(options: argparse.Namespace) -> NoReturn:
@@ -27,9 +26,7 @@ def run(options: argparse.Namespace) -> NoReturn:
     sys.orig_argv = [python, "-u", *["-m"] * options.module, *sys.argv]
     if options.no_python or python != sys.executable:
         _execute(sys.argv if options.no_python else sys.orig_argv)
-    # Every fork would draw the same numbers.
-    torch.default_generator.seed()
-    np.random.seed()
+    preload.reseed()
     _unbuffer()
     _lease.report_joins()
     # `runpy`'s public functions put the launcher's module back before threads and exit handlers

@@ -1,0 +1,189 @@
+"""Imports before the forks only what leaves each fork as a fresh process would be.
+
+An import that looks at its rank, or makes something that ranks must not share, is left to each rank.
+A child tries the imports first, since one cannot be taken back.
+"""
+
+import builtins
+import collections
+import contextlib
+import importlib
+import json
+import logging
+import os
+import random
+import sys
+import threading
+import traceback
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import numpy as np
+import torch
+
+_log = logging.getLogger("graywire.run")
+
+#: What most scripts import, or PyTorch does for them in their first step.
+PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
+#: How the names of the variables begin that a fork is given.
+_VARIABLES = "RANK", "WORLD_SIZE", "LOCAL_", "GROUP_", "ROLE_", "MASTER_", "TORCHELASTIC_"
+
+#: The generators that imports have made, and given no seed.
+_unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
+
+
+def load(names: Sequence[str]) -> None:
+    with _noting_seeds():
+        for name in PRELOADED:
+            importlib.import_module(name)
+        safe, reasons = _try_in_child(names) if names else ([], {})
+        for name in safe:
+            importlib.import_module(name)
+    for package, reason in reasons.items():
+        _log.warning("each rank imports %s for itself, since that %s", package, reason)
+
+
+def reseed() -> None:
+    """Every fork would draw the same numbers. Python sees to its own global generator."""
+    torch.default_generator.seed()
+    np.random.seed()
+    for generator in _unseeded:
+        generator.seed()
+
+
+@contextlib.contextmanager
+def _noting_seeds() -> Iterator[None]:
+    seed = random.Random.seed
+
+    def noted(generator: random.Random, a: Any = None, version: int = 2) -> None:
+        (_unseeded.add if a is None else _unseeded.discard)(generator)
+        seed(generator, a, version)
+
+    with mock.patch.object(random.Random, "seed", noted):
+        yield
+
+
+def _try_in_child(names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
+    ours, theirs = os.pipe()
+    sys.stdout.flush()
+    if not (pid := os.fork()):
+        try:
+            with open(theirs, "w") as pipe:
+                pipe.write(json.dumps(_Trial().run(names)) + "\n")
+        except BaseException:
+            sys.excepthook(*sys.exc_info())
+        finally:
+            os._exit(0)
+    os.close(theirs)
+    with open(ours) as pipe:
+        answer = pipe.readline()
+    os.waitpid(pid, 0)
+    if not answer:
+        raise SystemExit(f"--preload {','.join(names)} could not be imported")
+    safe, reasons = json.loads(answer)
+    return safe, reasons
+
+
+def _unshareable() -> set[tuple[str, object]]:
+    """What forks would share or lack, each with the words for an import that has made it."""
+    _, key, place, *_ = np.random.get_state()
+    draws = np.asarray(key).tobytes(), place, torch.get_rng_state().numpy().tobytes()
+    files = (it for it in Path("/proc/self/fd").iterdir() if it.is_file())
+    return {
+        *(("keeps a file open", it.readlink()) for it in files),
+        *(("starts a thread", it) for it in threading.enumerate()),
+        ("uses a global generator", draws),
+        ("starts CUDA", torch.cuda.is_initialized()),
+    }
+
+
+class _Trial:
+    """Finds the packages whose imports are unsafe, and those that import them."""
+
+    def __init__(self) -> None:
+        self.earlier = set(sys.modules)
+        self.reasons: dict[str, str] = {}
+        #: The packages that were being imported as each thing appeared. It may go again.
+        self.makers: dict[tuple[str, object], set[str]] = {it: set() for it in _unshareable()}
+        self.temporaries: dict[str, set[str]] = {}
+        self.importers: dict[str, set[str]] = collections.defaultdict(set)
+
+    def run(self, names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
+        """Gives the modules to preload in their place, and why packages are left out."""
+        self.watch()
+        for name in names:
+            importlib.import_module(name)
+            self.look(name)
+        for thing in _unshareable():
+            self.blame(thing[0], self.makers.get(thing, ()))
+        for path in filter(os.path.exists, self.temporaries):
+            self.blame("makes a temporary file", self.temporaries[path])
+        waiting = list(self.reasons)
+        while waiting:
+            package = waiting.pop()
+            waiting += self.importers[package] - self.reasons.keys()
+            self.blame(f"imports {package}", self.importers[package])
+        if not self.reasons:
+            return list(names), {}
+        specs = {name: getattr(it, "__spec__", None) for name, it in list(sys.modules.items())}
+        real = (it for it, spec in specs.items() if spec and spec.name == it and spec.has_location)
+        new = (it for it in real if it not in self.earlier)
+        return [it for it in new if _package(it) not in self.reasons], self.reasons
+
+    def watch(self) -> None:
+        load = builtins.__import__
+
+        def on_import(name: str, globals: Any = None, *rest: Any, **named: Any) -> Any:
+            is_relative = named.get("level", rest[2] if len(rest) > 2 else 0)
+            count, importer = len(sys.modules), (globals or {}).get("__name__") or ""
+            if not (is_relative or name in sys.modules):
+                self.look()
+            module = load(name, globals, *rest, **named)
+            if not (is_relative or name in self.earlier or importer in self.earlier):
+                self.importers[_package(name)].add(_package(importer))
+            if len(sys.modules) != count:
+                self.look(*[name] * (not is_relative))
+            return module
+
+        def on_event(event: str, details: tuple[Any, ...]) -> None:
+            if event.startswith("tempfile."):
+                self.temporaries[details[0]] = self.under_way()
+
+        def spy(owner: object, name: str, reason_for: Callable[..., str | None]) -> None:
+            usual = getattr(owner, name)
+
+            def call(*arguments: Any, **named: Any) -> Any:
+                if reason := reason_for(*arguments):
+                    self.blame(reason, self.under_way())
+                return usual(*arguments, **named)
+
+            setattr(owner, name, call)
+
+        def reads(_: object, name: object) -> str | None:
+            return f"reads {name}" if str(name).startswith(_VARIABLES) else None
+
+        builtins.__import__ = on_import
+        sys.addaudithook(on_event)
+        spy(type(os.environ), "__getitem__", reads)
+        spy(random, "seed", lambda *_: "seeds a global generator")
+        spy(np.random.bit_generator, "randbits", lambda _: "makes a NumPy generator with no seed")
+
+    def look(self, *imported: str) -> None:
+        for thing in _unshareable() - self.makers.keys():
+            self.makers[thing] = self.under_way(*imported)
+
+    def under_way(self, *imported: str) -> set[str]:
+        frames = (it for it, _ in traceback.walk_stack(sys._getframe()))
+        names = (it.f_globals.get("__name__") for it in frames if it.f_code.co_name == "<module>")
+        return {_package(it) for it in (*imported, *names) if it and it not in self.earlier}
+
+    def blame(self, reason: str, packages: Iterable[str]) -> None:
+        for package in packages:
+            self.reasons.setdefault(package, reason)
+
+
+def _package(name: str) -> str:
+    return name.partition(".")[0]
