@@ -19,6 +19,7 @@ use nix::sys::socket::{MsgFlags, send};
 use crate::listener::{ControlListener, job_name, launch_mark, store_mark};
 use crate::nameplate::Nameplate;
 use crate::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
+use crate::runners::{Asker, Runners};
 use crate::{Question, errands};
 
 /// The pause after each question, which bounds what a flood of them can take from the job.
@@ -63,6 +64,7 @@ struct ControlServer<F> {
     /// What the next order must bear.
     ticket: u64,
     answer: F,
+    runners: Runners,
 }
 
 impl ControlSocket {
@@ -154,6 +156,7 @@ impl ControlSocket {
             store,
             ticket,
             answer,
+            runners: Runners::default(),
         };
         let thread = std::thread::Builder::new().name("graywire-control".into());
         thread.spawn(move || while server.serve() {})?;
@@ -218,16 +221,12 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
         }
         let key = self.key;
         if question.is_errand() {
-            // Others must be answered meanwhile, since two jobs may be asking each other.
             let (own, socket) = (self.own.clone(), socket.clone());
-            let run = move || {
-                send_answer(&socket, key, (from, nonce), &errands::run(&own, key, question)?)
-            };
-            return std::thread::Builder::new()
-                .name("graywire-errand".into())
-                .spawn(run)
-                .ok()
-                .map(drop);
+            let answer =
+                Box::new(move |it: &[u8]| _ = send_answer(&socket, key, (from, nonce), it));
+            self.runners
+                .ask(Asker { question, nonce, answer }, move |it| errands::run(&own, key, it));
+            return Some(());
         }
         send_answer(socket, key, (from, nonce), &(self.answer)(question)?)
     }

@@ -21,6 +21,7 @@ mod numbers;
 mod pace;
 mod packet;
 mod protection;
+mod runners;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
