@@ -63,7 +63,7 @@ class Launched(world.Direct):
         command = [sys.executable, "-m", "graywire.run", "--nnodes", str(self.places), "--spares", str(self.spares), "--nproc-per-node", str(self.per), "--rdzv-endpoint", "10.99.0.1:29400",
                    "--rdzv-id", "check", "--preload", "torch.distributed.fsdp,torch._dynamo", "-m", "starts.learner", self.folder]
         for host in range(self.hosts):
-            self.commands[f"launcher {host}"] = f"h{host}", command, dict(HOST=str(host), TMPDIR=f"{self.folder}/tmp{host}", PYTHONPATH=world.HERE)
+            self.commands[f"launcher {host}"] = f"h{host}", command, dict(HOST=str(host), GRAYWIRE_SERVER=f"s{host}", TMPDIR=f"{self.folder}/tmp{host}", PYTHONPATH=world.HERE)
 
     @property
     def rows(self):
