@@ -43,8 +43,14 @@ def settle(network):
     for _ in range(400):
         network.start(*network.indexes)
         run_alone(network, 0.25)
+        for it in network.machines.values() if not network.rules.may_swap else ():
+            if it.rank and it.rank[1] in network.jobs.keys() - network._full_jobs().keys():
+                # With no spare, a rank's own deadline ends a job that has lost a host.
+                it.end_rank(1)
         is_calm = not any(it.launcher.ending for it in network.machines.values())
-        if not (is_calm and network.places()) or job != network.plan.job:
+        if not (is_calm and network.places()):
+            job = None
+        elif job != network.plan.job:
             since, job = network.snapshot, network.plan.job
         elif network.snapshot > since + len(network.folders.names):
             return
@@ -111,6 +117,19 @@ def test_however_a_run_ends_its_last_save_is_in_the_folder(end, hosts, spares, l
                 network.machines[it].end_rank(1)
     network.run(20)
     assert not network.machines and network.folders.are_whole()
+
+
+@pytest.mark.parametrize("saves_again", [False, True])
+def test_a_save_is_written_out_before_ranks_that_are_slow_to_end_have_done_so(saves_again):
+    network = saving(2, 1)
+    network.jobs[network.plan.job] = float("inf")
+    for it in network.indexes:
+        network.machines[it].saving_s = 29
+        network.signal(it)
+    network.run(2)
+    saves_again and network.save_to_memory()
+    network.run(2)
+    assert network.folders.are_whole()
 
 
 def test_ms1_two_drains_lose_no_second_folders_save():

@@ -25,8 +25,9 @@ def adopt(plan: Plan, present: set[str], rules: Rules) -> Plan:
     if present.intersection(plan.places) or len(present & plan.roster.keys()) >= rules.quorum:
         return plan
     # These may be the next run of the same command, and a spare that has missed the last one's end.
-    # Only what leads to the snapshots is kept.
-    return Plan(plan.number, plan.run, plan.roster, places=plan.places, keepers=plan.keepers)
+    # Only what leads to the snapshots and the saves is kept.
+    ways = {it: getattr(plan, it) for it in ("places", "keepers", "owing")}
+    return Plan(plan.number, plan.run, plan.roster, **ways)
 
 
 def decide(plan: Plan, view: View, rules: Rules) -> Plan:
@@ -46,7 +47,9 @@ def _note_debts(plan: Plan, before: tuple[str, ...], view: View, rules: Rules) -
         for launcher, it in view.reports.items()
         if plan.job and (it.run, it.restarts, it.job) == job and not it.is_owing
     }
-    owing = {*plan.owing, *before}.intersection(view.contacts) - {*plan.places} - clear - view.dead
+    struck = (k for k, it in view.reports.items() if it.is_owing and k in view.silent)
+    owing = {*plan.owing, *before, *struck} & view.contacts.keys()
+    owing -= {*plan.places, *clear, *view.dead}
     are_clear = view.reports.keys() - view.silent <= clear
     # A host that has yet to come may have the copies of an earlier start.
     have_come = len(view.contacts) >= rules.size or view.is_late

@@ -90,6 +90,8 @@ class Host:
         if self.kill_at is None and self._job.places:
             self.kill_at = kill_at
             self.forker.stop(self.start, number)
+            # A scheduler may kill this launcher just as the ranks' time is up.
+            self.write_out()
 
     def follow(self, plan: Plan, kill_at: float, are_stopped: bool) -> None:
         """Ranks that ``are_stopped`` for want of a lease could not act on a signal."""
@@ -197,6 +199,8 @@ class Host:
                 self.note(has_checkpoint=True)
                 if detail:
                     self.saves.note_folder(*detail)
+                if self.kill_at is not None:
+                    self.write_out()
             case "advanced":
                 self.note(has_advanced=True)
             case "loaded":
