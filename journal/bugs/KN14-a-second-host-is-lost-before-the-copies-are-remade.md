@@ -13,6 +13,8 @@ It now shows [2 returns in 504 kills](../life-of-snapshots.md#returns-to-start).
 
 No design closes that window: with *k* copies, *k* hosts can be lost before one more is made. It could be shortened, if launchers copied pieces between jobs. That was not built. They exchange only datagrams, so it needs a second authenticated channel for gigabytes of pickles, and would do nothing under torchrun. A third copy was tried, by one changed line in `placement.py`: a run then resumed without two of its hosts. It was not kept. It takes half as much memory again, so it refuses runs that now fit, and three hosts lose the snapshot as two do now.
 
-**Test.** `python/tests/test_snapshot_calls.py`, `test_launchers_that_come_back_find_their_hosts_copies`, `python/tests/test_snapshot_oracle.py`, and `test_kn14_` in `test_run_spares.py`. `test_known_issue_kn14_` there is expected to fail.
+A `Writer`'s save has a folder, so there the window now ends sooner: once a host is silent or emptied, the others [write their pieces out](../last-copies.md). It lasts for 2 s and that write. `train`'s snapshots have no folder that all hosts share, so for them it is as before.
+
+**Test.** `python/tests/test_snapshot_calls.py`, `test_launchers_that_come_back_find_their_hosts_copies`, `python/tests/test_snapshot_oracle.py`, and `test_kn14_` in `test_run_spares.py`. `test_known_issue_kn14_` there is expected to fail. For saves, `test_kn14_` in `test_run_last_copies.py` and `test_run_rescues.py`.
 
 **Cost.** A host whose launcher is killed keeps its copies for a minute more.

@@ -108,7 +108,7 @@ def test_ur2_ms16_a_run_that_is_over_leaves_its_last_save_as_the_folders_checkpo
     victim = int(run.of(["saved", "2"], 2)[1][1])
     os.kill(victim, signal.SIGKILL) if status else (run.folder / "end").touch()
     assert run.join("ABC") == [status] * 3 and run.on_disk() == 2
-    assert len(os.listdir(run.folder / "latest")) == 4
+    assert len(list(run.folder.glob("latest/*.distcp"))) == 2
     until(lambda: not list(run.folder.glob("?/memory/*")))
 
 
@@ -155,6 +155,15 @@ def test_a_launcher_whose_folder_takes_nothing_erases_nothing_and_says_so(start,
     (run.folder / "latest" / "graywire.pieces").touch(), (run.folder / "end").touch()
     assert run.join("AB") == [1, 1] and "latest is only in" in capfd.readouterr().err
     assert len({it.parts[-5] for it in run.folder.glob("?/memory/*/call.*/*-*")}) == 2
+
+
+def test_ms11_with_no_spare_a_save_needs_no_lease(start):
+    first, second = (run := start("--nnodes=2")).saving("AB", 2)
+    run.signal(second, signal.SIGSTOP)
+    # The first host's lease lapses, and its launcher says so by writing its pieces out.
+    until((run.folder / "latest" / "graywire.pieces").exists)
+    os.kill(int(run.of(["saved", "2"], 2)[0][1]), signal.SIGTERM)
+    assert run.of(["saved", "3"], 2)[0][0] == first
 
 
 def test_ur4_launchers_of_one_machine_save_to_disk(start, monkeypatch):

@@ -98,12 +98,13 @@ def join(folder: Path, run: str, may_interrupt: bool) -> bool:
     if not (contents := _disk.look(folder)).later or not has_all(folder, contents.pieces()):
         return False
     try:
-        (folder / PIECES / f"joined.{run}").touch(exist_ok=False)
+        (turn := folder / PIECES / f"joined.{run}").touch(exist_ok=False)
     except (FileExistsError, FileNotFoundError):
         return False
     claim = _disk.claim(folder, secrets.token_hex(16))
     if claim.before != contents:
-        _disk.remove(claim.drafts.values())
+        _disk.remove([*claim.drafts.values(), turn])
+        _remove_if_empty(folder)
         return False
     for name, pieces in contents.files.items():
         _replace(folder / name, _in_turn(folder, pieces), folder / PIECES)
