@@ -6,7 +6,7 @@ import world
 from trials import trial
 
 
-class Enders(recovery.trials.Client, world.Loopback):
+class Enders(recovery.trials.Client, world.Direct):
     module = "endings.client"
 
     def __init__(self, where, hosts, per, **job):
