@@ -104,3 +104,28 @@ def test_a_label_holds_for_the_groups_that_come_after_it(job, tmp_path, change):
 
     job.size = 3
     job.run(main)
+
+
+def test_a_separate_jobs_failed_future_is_not_taken_for_an_old_one_in_the_same_words(job, tmp_path):
+    have_failed = fork.Barrier(2, timeout=PATIENCE_S)
+
+    def fail(group):
+        if dist.get_rank() == 1:
+            graywire.torch.communicator(group).abandon()
+        else:
+            with pytest.raises(RuntimeError):
+                dist.all_reduce(torch.ones(1), group=group, async_op=True).get_future().wait()
+        have_failed.wait()
+
+    def main():
+        rank = join_own_job(tmp_path)
+        with graywire.torch.separate_job(key=KEY):
+            side = side_group(dist.FileStore(f"{tmp_path}/side"), rank)
+        fail(None)
+        graywire.torch.recover(0)
+        assert total(1) == 2
+        fail(side)
+        return total(1)
+
+    job.size = 2
+    assert job.run(main) == [2, 2]
