@@ -61,7 +61,8 @@ def main() -> int:
         copies = launcher and launcher.host.copies
         if launcher and (trouble := launcher.host.saves.end(end.is_final)):
             copies, end = None, Exit(end.status or 1, f"{end.why}, but {trouble}")
-        if copies and (words := copies.end(is_over=end.is_over, is_well=end.is_well)):
+        how = {"is_over": end.is_over, "is_well": end.is_well, "is_outrun": end.is_outrun}
+        if copies and (words := copies.end(**how)):
             _log.info("%s", words)
     _log.log(logging.ERROR if end.status else logging.INFO, "%s", end.why)
     return end.status

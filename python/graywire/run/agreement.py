@@ -158,7 +158,7 @@ class Agreement:
     def _words(self, name: str) -> Message:
         words: Message = {"accepted": self.accepted.number}
         if self.plan.end and name in self.plan.roster:
-            words["end"] = self.plan.end
+            words |= {"end": self.plan.end, "has_finished": self.plan.has_finished}
         if name == self.leader:
             return words | {"report": self.report, "vote": self._vote, "promised": self._promised}
         if self.leader != self.id:
@@ -179,6 +179,7 @@ class Agreement:
         if "end" in message:
             self._ended.add(name)
             self.plan = self.plan._replace(end=tuple(message["end"]), roster=self.accepted.roster)
+            self.plan = self.plan._replace(has_finished=bool(message.get("has_finished")))
         if "report" not in message:
             self._followers.pop(name, None)
         if name == self.leader and "strength" not in message:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.directory import NAMED, folders_in, how_to_resume, stem_of
-from graywire.torch._train.folder import entries, marks
+from graywire.torch._train.folder import entries, mark, marks
 from graywire.torch._train.lineages import RETURNED, records_in
 from graywire.torch._train.records import PREFIX
 
@@ -38,18 +38,25 @@ class Copies:
             with contextlib.suppress(OSError):
                 (_USUAL / f"{_LINK}{root.name}-{zlib.crc32(bytes(root)):x}").symlink_to(root)
 
-    def end(self, *, is_over: bool, is_well: bool) -> str:
+    def note_exits(self) -> None:
+        """All ranks have exited with 0. No peer may hear of that before the snapshots say so."""
+        for root in self._roots:
+            for _, _, path in folders_in(root):
+                mark(path, [watcher.EXITED] * (RETURNED in marks(path)))
+
+    def end(self, *, is_over: bool, is_well: bool, is_outrun: bool = False) -> str:
         """Call this once the ranks are dead. Returns what the user should be told, if anything.
 
         Args:
             is_over: No job of this run can follow, or none can need this host.
             is_well: Every rank of the run has exited with 0.
+            is_outrun: ``train`` has returned in a last job that this host was not in.
         """
         words = []
         for root in sorted(self._roots):
             if root.name.startswith(NAMED):
                 if is_well:
-                    _erase_finished(root)
+                    _erase_finished(root, is_outrun)
                 words += [how_to_resume(root)] if folders_in(root) else []
             elif is_over or is_well:
                 with contextlib.suppress(OSError):
@@ -94,10 +101,11 @@ def _remove_dead_links() -> None:
                 path.unlink()
 
 
-def _erase_finished(root: Path) -> None:
+def _erase_finished(root: Path, is_outrun: bool) -> None:
     """A script that is out of time may leave ``train`` early, exit with 0, and mean to go on."""
     folders = folders_in(root)
     finished = {lineage for lineage, _, path in folders if RETURNED in marks(path)}
+    finished |= {lineage for lineage, _, path in folders if is_outrun and any(records_in(path))}
     for lineage, _, path in folders:
         if lineage in finished:
             shutil.rmtree(path, ignore_errors=True)

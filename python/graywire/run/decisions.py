@@ -70,7 +70,8 @@ def _next(plan: Plan, view: View, rules: Rules) -> Plan:
     if len({*plan.done, *(it for it, report in members.items() if report.is_done)}) == len(
         plan.places
     ):
-        return plan._replace(end=(0, "every rank has ended well"))
+        has_finished = any(it.is_between_calls for it in members.values())
+        return plan._replace(end=(0, "every rank has ended well"), has_finished=has_finished)
     if refusal := next((it.failure for it in members.values() if it.is_refusal), ""):
         return plan._replace(end=(1, f"{refusal}, and a restart would be refused too"))
     if any(it.is_parked for it in members.values()):

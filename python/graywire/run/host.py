@@ -233,6 +233,8 @@ class Host:
         job.paused.discard(rank)
         if not status:
             job.joining.discard(rank)
+            if not (job.ranks or report.failure):
+                self.copies.note_exits()
             self.note(
                 is_done=not job.ranks and not report.failure,
                 has_quit=report.has_quit or said in ("entered", "loaded"),

@@ -24,6 +24,8 @@ class Exit(NamedTuple):
     is_well: bool = False
     #: Whether no job of the run can follow, on any host.
     is_final: bool = False
+    #: Whether ``train`` has come to its end without this host.
+    is_outrun: bool = False
 
 
 class Launcher:
@@ -113,7 +115,8 @@ class Launcher:
             return Exit(128 + self.ending, f"ended by signal {self.ending}", is_over)
         is_alone = ran > self._well + _LAST_WAIT
         if end := plan.end or (agreement.accepted.end if is_alone else None):
-            return Exit(*end, is_well=not end[0], is_final=True)
+            is_outrun = plan.has_finished and not report.is_done
+            return Exit(*end, is_well=not end[0], is_final=True, is_outrun=is_outrun)
         if agreement.id in plan.released and not report.is_owing:
             return Exit(0, "this host has been drained")
         is_done = report.is_done and not report.has_quit

@@ -130,6 +130,8 @@ class Plan(NamedTuple):
     end: tuple[int, str] | None = None
     #: How many hosts could take a lost one's place. Only an operator reads that.
     spares: int = 0
+    #: Whether the run has ended well after its last call of ``train`` had returned.
+    has_finished: bool = False
 
 
 class Rules(NamedTuple):
