@@ -1,0 +1,327 @@
+"""A run loads only what it descends from, whichever hosts were away when a call or a run ended."""
+
+import contextlib
+import os
+import random
+import shutil
+import subprocess
+import sys
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S
+from test_run_spares import hosts  # noqa: F401
+from test_snapshot_calls import SAVER, attempt  # noqa: F401
+
+from graywire.run.copies import Copies
+from graywire.torch import Run, train
+from graywire.torch._train import descent
+from graywire.torch._train.folder import mark
+
+# ruff: noqa: F811
+
+SEEDS = range(int(os.environ.get("DESCENT_SEEDS", 4)))
+STEPS, EVERY = 24, 3
+
+
+def trial(folder, places, lasts, base="base", saves=(), end=KeyboardInterrupt):
+    """Only `start` reads the base. Gives each step that has begun, and the base of its state.
+
+    Ranks are on those hosts, and are stopped by ``end`` in the step after ``lasts`` whole ones.
+    """
+    seen, checkpoints = [], folder / "checkpoints"
+
+    def latest():
+        return max((int(it.name) for it in checkpoints.glob("*")), default=0)
+
+    def build():
+        origin, total = torch.zeros(()), torch.zeros(())
+
+        def start():
+            origin.fill_(int((folder / base).read_text()))
+            return int(total.fill_(latest()))
+
+        def step(n):
+            seen.append((int(total), int(origin)))
+            dist.barrier()
+            if len(seen) > lasts:
+                raise end
+            if int(total.add_(1)) in saves:
+                (checkpoints / str(n + 1)).touch()
+
+        return Run(step, dict(origin=origin, total=total), start, [seen, "lasts", "end"], latest)
+
+    checkpoints.mkdir(exist_ok=True)
+    with contextlib.suppress(end):
+        train(build, STEPS, every=EVERY, memory=folder / places[dist.get_rank()])
+        seen.append("returned")
+    return seen
+
+
+def end_well(folder, places, is_heard):
+    """As the launchers do. One that is cut off just then never hears of the good end."""
+    for host, has_heard in zip(places, is_heard, strict=True):
+        copies = Copies()
+        for root in (folder / host).glob("graywire-named-*"):
+            copies.note(str(root))
+        copies.note_exits()
+        copies.end(is_over=True, is_well=has_heard)
+
+
+class Story:
+    """Jobs of one run's name, and what their state must have come from."""
+
+    def __init__(self, attempt, folder, name="nightly", saves=()):
+        self.attempt, self.folder, self.name, self.saves = attempt, folder, name, saves
+        self.launch = self.number = self.origin = self.reached = 0
+        self.begin_anew()
+
+    def begin_anew(self):
+        self.origin, self.reached = self.origin + 1, 0
+        (self.folder / f"base{self.number}").write_text(str(self.origin))
+
+    def job(self, places, lasts=STEPS, **options):
+        base = f"base{self.number}"
+        script = partial(trial, self.folder, places, lasts, base, self.saves, **options)
+        supervisor = f"{self.attempt.launcher.pid} launch{self.launch}"
+        return self.attempt(script, GRAYWIRE_RUN=self.name, GRAYWIRE_SUPERVISOR=supervisor)
+
+    def check(self, places, lasts=STEPS, **options):
+        """Runs a job, which must go on from about where the last one was. Gives its steps."""
+        seen = self.job(places, lasts, **options)
+        assert isinstance(seen, list), seen
+        first, origin = seen[0]
+        assert origin == self.origin, f"{places} went on from step {first} of an earlier run"
+        assert first >= self.reached - EVERY - 1, f"{places} went back to step {first}"
+        self.reached = max(self.reached, STEPS - 1 if "returned" in seen else seen[-1][0])
+        return seen
+
+    def checkpoints(self):
+        return sorted(self.folder.glob("checkpoints/*"), key=lambda it: int(it.name))
+
+    def next_trial(self):
+        self.number += 1
+        self.begin_anew(), [it.unlink() for it in self.checkpoints()]
+
+    def next_run(self, places, is_heard=(True, True)):
+        end_well(self.folder, places, is_heard)
+        self.launch, self.number = self.launch + 1, -1
+        self.next_trial()
+
+    def go_back(self, count=1):
+        self.begin_anew(), [it.unlink() for it in self.checkpoints()[-count:]]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_drawn_runs_trials_absent_hosts_and_rollbacks(attempt, tmp_path, seed):
+    """Each job keeps one host of the last. Any other comes as it left, with junk, or empty."""
+    chance, is_named = random.Random(seed), seed % 4 != 3
+    saves = tuple(range(4, STEPS, 4)) * (seed % 2)
+    story, places = Story(attempt, tmp_path, "nightly" * is_named, saves), ["A", "B"]
+    for _ in range(16):
+        seen = story.check("".join(places), chance.choice([1, 5, 9, 14, STEPS]))
+        print(places, story.launch, story.number, story.origin, seen[0], seen[-1])
+        if "returned" in seen and is_named and chance.random() < 0.6:
+            story.next_run(places, [chance.random() < 0.7 for _ in places])
+        elif "returned" in seen:
+            story.next_trial()
+        elif len(story.checkpoints()) > 1 and chance.random() < 0.5:
+            story.go_back(chance.randrange(1, len(story.checkpoints())))
+        story.launch += is_named and chance.random() < 0.3
+        places[chance.randrange(2)] = host = chance.choice(
+            [it for it in "ABCD" if it not in places]
+        )
+        if chance.random() < 0.15:
+            shutil.rmtree(tmp_path / host, ignore_errors=True)
+        for it in (tmp_path / host).glob("*/call.*"):
+            mark(it, ["note.", "note.a.b.c", "turn.².x", "turn..", "checkpoint.-1", "checkpoint."])
+
+
+@pytest.mark.parametrize("last", ["AB", "BC", "BD"])
+def test_tr3_a_host_that_was_away_at_the_end_gives_the_next_run_nothing(attempt, tmp_path, last):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 9), story.check("AC")
+    story.next_run("AC")
+    assert not list(tmp_path.glob("[AC]/graywire-named-*"))
+    # This host never had a part in the first run, and hears of its end from one that had.
+    story.check("AD", 0) if "D" in last else None
+    assert story.check(last)[0] == (0, 2)
+
+
+@pytest.mark.parametrize("end", [None, FloatingPointError])
+def test_tr11_nor_the_next_trial(attempt, tmp_path, end):
+    story = Story(attempt, tmp_path, name="")
+    story.check("AB", 14)
+    story.check("AC", 1, end=end) if end else story.check("AC")
+    story.next_trial()
+    story.check("AC", 9 * (not end))
+    story.check("AB")
+
+
+def test_nor_does_a_host_that_was_cut_off_as_all_exited(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    story.check("AB")
+    story.next_run("AB", is_heard=(True, False))
+    assert story.check("CB")[0] == (0, 2)
+
+
+def test_a_call_that_has_returned_is_resumed_by_a_new_start_if_its_script_failed(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    for places, lasts in ("AB", 9), ("AC", STEPS), ("DC", 1), ("DB", STEPS):
+        story.check(places, lasts)
+        story.launch += 1
+
+
+def test_a_run_that_keeps_its_hosts_leaves_no_note(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 9), story.check("BA")
+    story.next_trial(), story.check("AB")
+    story.next_run("AB")
+    assert not list(tmp_path.glob("[AB]/*"))
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="it needs root")
+def test_another_users_note_counts_for_nothing_and_keeps_out_none(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 9)
+    (folder,) = tmp_path.glob("A/*/call.*")
+    run, lineage = folder.parent.name.rpartition("-")[2], folder.name.split(".")[1]
+    (note := tmp_path / "A" / f"{descent.NOTES}{run}.note.{lineage}.over").touch()
+    os.chown(note, 65534, 65534)
+    story.check("AC", 9)
+
+
+@pytest.mark.parametrize("is_new_launch", [False, True])
+def test_ur10_a_run_that_has_gone_back_never_meets_its_snapshot_again(
+    attempt, tmp_path, is_new_launch
+):
+    """The last job has a checkpoint of step 16 again, and a host with the snapshot of step 18."""
+    story = Story(attempt, tmp_path, saves=(8, 16))
+    story.check("AB", 20)
+    story.go_back()
+    story.launch += is_new_launch
+    assert story.check("AC", 9)[0] == (8, 2)
+    story.check("BC")
+
+
+def test_with_no_checkpoint_left_a_new_start_is_refused_and_erases_nothing(attempt, tmp_path):
+    story = Story(attempt, tmp_path, saves=(8,))
+    story.check("AB", 14)
+    (checkpoint,) = story.checkpoints()
+    checkpoint.unlink()
+    # Within a launch, the fault may have struck as the script replaced that checkpoint.
+    story.check("AC", 1)
+    story.launch += 1
+    assert "after a checkpoint of step 8, and `latest` now finds none" in story.job("AC")
+    checkpoint.touch()
+    assert story.check("AC")[0] == (12, 1)
+
+
+def test_a_checkpoint_that_is_lost_with_its_host_is_no_rollback(attempt, tmp_path):
+    def script(places, lasts):
+        own, seen = tmp_path / places[dist.get_rank()], []
+
+        def step(n):
+            seen.append(n), dist.barrier()
+            if len(seen) > lasts:
+                raise KeyboardInterrupt
+            if n == 7 and dist.get_rank() == 0:
+                (own / "checkpoint").touch()
+
+        def latest():
+            return 8 * (own / "checkpoint").exists()
+
+        with contextlib.suppress(KeyboardInterrupt):
+            run = partial(Run, step, {}, latest, [seen, "lasts", "own"], latest)
+            train(run, STEPS, every=EVERY, memory=own)
+        return seen[0]
+
+    for launch, (places, first) in enumerate([("AB", 0), ("CB", 12)]):
+        variables = {"GRAYWIRE_RUN": "a", "GRAYWIRE_SUPERVISOR": f"{os.getpid()} {launch}"}
+        assert attempt(partial(script, places, 14), **variables) == first
+
+
+@pytest.mark.parametrize(
+    ("is_new_launch", "end"), [(True, KeyboardInterrupt), (True, SystemExit), (False, SystemExit)]
+)
+def test_tr10_no_step_is_replayed_behind_a_checkpoint_but_after_a_fault(
+    attempt, tmp_path, is_new_launch, end
+):
+    """The next step after the save has begun, so the snapshot that it brings on has not committed."""
+    story = Story(attempt, tmp_path, saves=(11,))
+    story.check("AB", 11, end=end)
+    story.launch += is_new_launch
+    assert story.check("AB")[0] == (11, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="TR10: a replay after a fault could still save by a clock")
+def test_known_issue_tr10_nor_after_a_fault(attempt, tmp_path):
+    story = Story(attempt, tmp_path, saves=(11,))
+    story.check("AB", 11)
+    assert story.check("AB")[0] == (11, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="TR3: no host of the new job has heard of the run's end")
+def test_known_issue_tr3_a_host_that_was_away_meets_only_strangers(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 9), story.check("AC")
+    story.next_run("AC")
+    story.check("BD")
+
+
+def test_tr3_a_spare_erases_its_copy_when_the_run_ends_well(hosts, tmp_path, monkeypatch):
+    monkeypatch.setenv("GRAYWIRE_RUN", "nightly")
+    run = hosts("--spares=1")
+    (tmp_path / "wait10").touch(), (tmp_path / "wait30").touch()
+    run.boot("ABC"), run.reach(10)
+    away = run.events()[-1][0]
+    (cut := tmp_path / f"cut{vars(run)[away].pid}").touch()
+    run.until(lambda: len({it[0] for it in run.events()}) == 3)
+    cut.unlink(), (tmp_path / "wait10").unlink(), run.reach(30)
+    pids = [int(it[1]) for it in run.events() if it[0] == away]
+    run.until(lambda: not any(os.path.exists(f"/proc/{it}") for it in pids))
+    assert list(tmp_path.glob(f"{away}/memory/*/*/record-*"))
+    (tmp_path / "wait30").unlink()
+    assert run.statuses() == [0] * 3
+    assert not list(tmp_path.glob("*/memory/graywire-named-*"))
+
+
+def test_tr13_no5_torchrun_erases_a_named_run_with_no_help_from_exit_handlers_or_watchers(tmp_path):
+    unwatched = "import sys; sys.executable = '/bin/true'"
+    (tmp_path / "program.py").write_text(unwatched + SAVER.partition("if os")[0] + "os._exit(0)")
+    command = "-m torch.distributed.run --standalone --nproc-per-node=2 program.py"
+    options = dict(cwd=tmp_path, env=os.environ | {"GRAYWIRE_RUN": "a"}, timeout=PATIENCE_S)
+    subprocess.run([sys.executable, *command.split()], check=True, **options)
+    assert not list((tmp_path / "memory").iterdir())
+
+
+FILLED = """
+import contextlib, os, torch, torch.distributed as dist, graywire.torch
+dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
+
+def build():
+    total = torch.zeros(1)
+    def step(n):
+        total.add_(1 + (n == 380 and os.path.exists("killed")))
+        if n == 10:
+            with contextlib.suppress(OSError), open("memory/batches", "ab", 0) as file:
+                while file.write(bytes(4096)):
+                    pass
+        if n == 390 and not os.path.exists("killed"):
+            open("killed", "w").close(), os._exit(1)
+    return graywire.torch.Run(step, {"total": total})
+
+graywire.torch.train(build, 400, every=100, memory="memory")
+"""
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="it needs root")
+def test_tr15_a_full_memory_keeps_the_steps_digests(tmp_path):
+    (tmp_path / "script.py").write_text(FILLED)
+    shell = 'mount -t tmpfs -o size=1m none memory && "$0" script.py || "$0" script.py'
+    command = "unshare", "--mount", "sh", "-c", f"mkdir memory; {shell}", sys.executable
+    options = dict(cwd=tmp_path, env=os.environ | {"GRAYWIRE_RUN": "a"}, timeout=PATIENCE_S)
+    done = subprocess.run(command, capture_output=True, text=True, **options)
+    assert "step 380 gave other bits" in done.stderr, done.stderr
