@@ -42,6 +42,8 @@ class Report(NamedTuple):
 
     #: Equal only for ranks that have the very same directory.
     home: str
+    #: The notes that hosts are to keep, and all that the rank knows.
+    lasting: set[Note]
     notes: set[Note]
 
 
@@ -65,14 +67,14 @@ class Descent:
         with contextlib.suppress(OSError):
             found = self.directory.root.stat()
             home = f"{boot} {found.st_dev} {found.st_ino}"
-        return Report(home, self._read() | self._lasting)
+        return Report(home, self._read() | self._lasting, self._notes)
 
     def learn(self, reports: Iterable[Report], words: Mapping[str, set[str]]) -> None:
         """``words`` has the marks of each lineage that the job's members have had a part in."""
-        homes, notes = zip(*reports, strict=True)
+        homes, lasting, notes = zip(*reports, strict=True)
         self._homes = hashlib.sha256(repr(sorted(set(homes))).encode()).hexdigest()[:16]
         self._marks = dict(words)
-        self._lasting = self._lasting.union(*notes)
+        self._lasting, self._notes = self._lasting.union(*lasting), self._notes.union(*notes)
         for lineage, its in words.items():
             self._notes |= (carried := _notes_in(its))
             if _STRAYED in its or {it[2] for it in _matches(_TURN, its)} != {self._homes}:
