@@ -18,6 +18,8 @@ To lift the limits was tried. The expected failure then passed, but a snapshot o
 
 [Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
 
+[To digest the next batches ahead](../hidden-state.md) was built, and not kept. It refused the test's script in its rehearsal, but also a sound one, and misses a value that first matters later.
+
 **Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a loader's snapshot has up to three more copies of what it can reach, each of at most 16 MiB beyond the declared containers.

@@ -14,6 +14,8 @@ Left: a wrong order that gives the same last batch, as one in *n* does for *n* s
 
 [Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
 
+[To digest the next batches ahead](../hidden-state.md) was built, and not kept. It refused the test's script at its recovery, but a stream whose wrong order showed later still ended with other bits.
+
 **Test.** `test_te4_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a stream's workers digest each batch, and its run ends at the fault. So does that of a stream that draws and puts a clock's reading in its rows.

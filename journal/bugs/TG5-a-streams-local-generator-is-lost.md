@@ -16,6 +16,8 @@ Left, for samplers and streams with no workers: a snapshot from before that firs
 
 [Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
 
+[To digest the next batches ahead](../hidden-state.md) was built, and not kept. It cannot be done for a loader with no workers, whose every batch may change declared values.
+
 **Test.** `tg5_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Each batch of such a loader looks through its iterator's frames. A sound stream is refused if it has drawn from a local generator, will not use that state again, and does not bring it back.

@@ -18,7 +18,7 @@ from plain_loop import Trial
 from test_train_internals import feeding, fitting, layers
 from torch.utils import data
 
-from graywire.torch._train import loaders, reader
+from graywire.torch._train import frames, loaders, reader
 
 Loader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -538,6 +538,39 @@ def two_sources_of_one_class_have_local_generators(_):
                 yield torch.ones(8) * level
 
     return epochs(Loader(Paired(10), 4, num_workers=1))
+
+
+def test_th3_a_worker_brings_back_the_local_generators_of_sources_of_one_class(tmp_path):
+    class Paired(Choosing):
+        def __iter__(self):
+            first, second = self.levels(), Choosing(10).levels()
+            while True:
+                yield torch.ones(8) * (next(first), next(second))[0]
+
+    Trial(tmp_path, lambda _: epochs(Loader(Paired(10), 4, num_workers=1)), size=1).check()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_th3_each_keeps_a_state_that_it_has_come_to_in_whatever_place(seed):
+    def source(generator):
+        while True:
+            yield generator.random()
+
+    def mixture(generators):
+        def mix(first, second, third):
+            while True:
+                yield next(first), next(second), next(third)
+
+        next(stream := mix(*map(source, generators)))
+        return stream
+
+    chance, seeds = random.Random(seed), range(3)
+    noted = frames.note(mixture(map(random.Random, seeds)))
+    again = chance.sample([chance.choice([it, 99]) for it in seeds], len(seeds))
+    frames.impose(stream := mixture(map(random.Random, again)), noted)
+    rows, wanted = next(stream), next(mixture(map(random.Random, seeds)))
+    assert sorted(rows) == sorted(wanted)
+    assert all(row == wanted[it] for it, row in zip(again, rows, strict=True) if it != 99)
 
 
 def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):

@@ -228,6 +228,30 @@ def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(
     assert [it.slices for step in (4, 5) for it in past.rows[step]] == [slices] * 2
 
 
+def changed_in_another_slice(tmp_path, monkeypatch, has_saved):
+    """Runs step 9 twice, and the second time changes an element that its slice lacks."""
+    monkeypatch.setattr(history, "total", lambda *numbers: [*map(int, numbers)])
+    folder = types.SimpleNamespace(path=tmp_path)
+    past = history.History(types.SimpleNamespace(rank=0, folder=lambda _: folder))
+    session = session_of({"table": (table := torch.zeros(2**23))})
+    for step in range(10):
+        past.check(step, session, 0, has_saved and step == 9)
+    table[-1] = 1
+    with pytest.raises(Refused, match="step 9 gave other bits"):
+        past.check(9, session, 0, False)
+
+
+def test_bk2_a_step_that_has_written_a_checkpoint_is_compared_whole(tmp_path, monkeypatch):
+    changed_in_another_slice(tmp_path, monkeypatch, has_saved=True)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="BK2: any other step of a large state is compared in a slice"
+)
+def test_known_issue_bk2_so_is_every_step(tmp_path, monkeypatch):
+    changed_in_another_slice(tmp_path, monkeypatch, has_saved=False)
+
+
 def in_a_rate(_):
     run = fitting(layers())
     step, (group,) = run.step, run.state["optimizer"].param_groups

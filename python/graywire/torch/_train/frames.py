@@ -14,14 +14,23 @@ _MOST_ITERATORS = 64
 
 
 def note(stream: Any) -> dict[str, bytes]:
-    return {path: pickle.dumps(chance.plain(it)) for path, it in _generators(stream).items()}
+    """Those that share a path are numbered, in the order in which they are found."""
+    found = _all_generators(stream).items()
+    return {_key(path, at, its): _state(it) for path, its in found for at, it in enumerate(its)}
 
 
 def impose(stream: Any, noted: dict[str, bytes]) -> None:
     """A stream that has been opened again may not have made them all."""
-    for path, it in _generators(stream).items():
-        if path in noted:
-            chance.put_plain(it, pickle.loads(noted[path]))
+    for path, its in _all_generators(stream).items():
+        keys = [_key(path, at, its) for at in range(len(its))]
+        if not noted.keys() >= set(keys) or _key(path, len(its), its) in noted.keys() - set(keys):
+            continue
+        # Sources may change places, so one that has come to a noted state by itself keeps it.
+        wanted, others = [noted[it] for it in keys], []
+        for it in its:
+            wanted.remove(state) if (state := _state(it)) in wanted else others.append(it)
+        for it, state in zip(others, wanted, strict=True):
+            chance.put_plain(it, pickle.loads(state))
 
 
 class Use:
@@ -42,7 +51,7 @@ class Use:
 
     def follow(self, stream: Any) -> None:
         """Comes after each batch."""
-        now = {k: (it, pickle.dumps(chance.plain(it))) for k, it in _generators(stream).items()}
+        now = {k: (it, _state(it)) for k, it in _generators(stream).items()}
         for path, (it, state) in self._last.items():
             if path in now and now[path][0] is it and now[path][1] != state:
                 self._drawn.add(path)
@@ -53,8 +62,21 @@ class Use:
         return self._counted, self.states
 
 
+def _key(path: str, number: int, alike: list[Any]) -> str:
+    return f"{path} {number}" if len(alike) > 1 else path
+
+
+def _state(generator: Any) -> bytes:
+    return pickle.dumps(chance.plain(generator))
+
+
 def _generators(stream: Any) -> dict[str, Any]:
-    """Also those of the iterators that it reads. One whose path is not its own is left out."""
+    """Those whose paths are their own."""
+    return {path: its[0] for path, its in _all_generators(stream).items() if len(its) == 1}
+
+
+def _all_generators(stream: Any) -> dict[str, list[Any]]:
+    """Also those of the iterators that it reads."""
     found: dict[str, list[Any]] = {}
     queue, seen = [("", stream)], {id(stream)}
     for path, it in queue:
@@ -70,4 +92,4 @@ def _generators(stream: Any) -> dict[str, Any]:
             if hasattr(type(part), "__next__") and id(part) not in seen:
                 seen.add(id(part))
                 queue += [(path, part)] * (len(queue) < _MOST_ITERATORS)
-    return {path: its[0] for path, its in found.items() if len(its) == 1}
+    return found

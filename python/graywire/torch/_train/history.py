@@ -77,15 +77,12 @@ class History:
         """All ranks do this to end a step. Returns whether any of them ``has_saved``."""
         known = {it.slices for it in self.rows[step] if it.slices} or {self._slices}
         for slices in sorted(known) if session else [0]:
-            began, own = time.monotonic(), checksum(session, step, slices) if session else (0, 0)
-            times_us = 1e6 * (time.monotonic() - began), 1e6 * allowed_s
-            digest, size, few, took, allowed, saves = total(*own, _FEW_BYTES, *times_us, has_saved)
-            # No later step may write a checkpoint of what has been contradicted.
-            if any(it.slices == slices and it.digest != digest for it in self.rows[step]):
-                raise Refused(f"step {step} gave other bits when it was run again. {CAUSES}")
-        if (row := Row(step, slices, digest, min(saves, 1))) not in self.rows[step]:
-            self.rows[step].add(row)
-            self._append({row})
+            size, few, took, allowed, saves = self._compare(
+                step, session, slices, allowed_s, has_saved
+            )
+        # A checkpoint outlives the run, so all that it may hold is compared, whatever that costs.
+        if saves and session and 1 not in known:
+            self._compare(step, session, 1, allowed_s, True)
         if (excess := min(took / max(allowed, 1), size / few)) > 1:
             self._slices = slices * 2 ** math.ceil(math.log2(excess))
         else:
@@ -100,6 +97,21 @@ class History:
         for path in old if self._append(set[Row]().union(*self.rows.values())) else ():
             with contextlib.suppress(OSError):
                 path.unlink()
+
+    def _compare(
+        self, step: int, session: Session | None, slices: int, allowed_s: float, has_saved: bool
+    ) -> list[int]:
+        """Keeps the step's row. Returns all ranks' sums of what its digest took, and of their saves."""
+        began, own = time.monotonic(), checksum(session, step, slices) if session else (0, 0)
+        times_us = 1e6 * (time.monotonic() - began), 1e6 * allowed_s
+        digest, *sums = total(*own, _FEW_BYTES, *times_us, has_saved)
+        # No later step may write a checkpoint of what has been contradicted.
+        if any(it.slices == slices and it.digest != digest for it in self.rows[step]):
+            raise Refused(f"step {step} gave other bits when it was run again. {CAUSES}")
+        if (row := Row(step, slices, digest, min(sums[-1], 1))) not in self.rows[step]:
+            self.rows[step].add(row)
+            self._append({row})
+        return sums
 
     def _files(self) -> list[Path]:
         folder = self.directory.folder(self.lineage).path
