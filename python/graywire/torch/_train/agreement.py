@@ -1,5 +1,6 @@
 """How the ranks tell each other what they have found, so that all go on or all refuse."""
 
+import os
 from collections.abc import Sequence
 from typing import Any
 
@@ -17,6 +18,11 @@ class Refused(GraywireError):
 def is_a_lost_worker(error: Exception) -> bool:
     """PyTorch raises this from a signal's handler, in whatever code runs. A restart would go on."""
     return isinstance(error, RuntimeError) and str(error).startswith("DataLoader worker (pid")
+
+
+def has_ordered_sums() -> bool:
+    """Whether the bits of a sum may depend on the size of its call."""
+    return os.environ.get("GRAYWIRE_SUM") == "ordered"
 
 
 def gather(value: Any) -> list[Any]:

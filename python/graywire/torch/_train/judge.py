@@ -61,6 +61,7 @@ class Judge:
             elif is_own_function(it) and is_beside(it.__code__, self.origins.code):
                 names = sorted(set(_variables_in(it.__code__)) - self.seal.names)
                 found.append((f"{path} (code)", text_of(it.__code__)))
+                names = [x for x in names if os.environ.get(x) != socket.gethostname()]
                 found += [(f"os.environ[{x!r}]", repr(os.environ.get(x))) for x in names]
             elif _is_a_librarys(it) and id(it) in self._outer.seen:
                 own = (x for x in parts.items() if is_value(x[1]) and not _is_a_time(x[1]))

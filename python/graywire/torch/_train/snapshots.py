@@ -16,7 +16,13 @@ import torch.distributed as dist
 from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
 from graywire.torch._train import identity, replicas, runs
-from graywire.torch._train.agreement import Refused, gather, gather_late, refuse_if_any
+from graywire.torch._train.agreement import (
+    Refused,
+    gather,
+    gather_late,
+    has_ordered_sums,
+    refuse_if_any,
+)
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
 from graywire.torch._train.history import CAUSES, History
@@ -81,7 +87,7 @@ class Snapshots:
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
         self.is_untroubled = not runs.restarts()
-        self.is_draining = self.is_short = False
+        self.is_draining = self.is_short = self._has_digests = False
         #: This rank's pieces, and all ranks' names of theirs, when they last met.
         self.live: dict[str, Stream] = {}
         self.names: Table = []
@@ -113,6 +119,7 @@ class Snapshots:
             if not found:
                 self._begin_afresh()
                 return []
+            self._has_digests = bool(self.history.rows)
             if streams := self.keeper.bring(found.record, found.holders):
                 self.offered, *streams = streams
                 if self.compared == found.lineage not in self.lineages.own():
@@ -193,6 +200,8 @@ class Snapshots:
         """One step after a snapshot or a load."""
         if not self.keeper.pending:
             assert self.record
+            # The releases that kept no digests of steps had another order for small `ordered` sums.
+            compare &= self._has_digests or not has_ordered_sums()
             if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
                 raise Refused(
                     f"step {self.record.step} gave other bits when it was run again, on ranks "

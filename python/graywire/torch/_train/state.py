@@ -395,6 +395,9 @@ def _put(it: Any, saved: Any) -> None:
 def naming(what: str) -> Iterator[None]:
     try:
         yield
+    except (OSError, MemoryError):
+        # A restart, or another host, may not meet these again.
+        raise
     except Exception as error:
         if _job.has_failed() or isinstance(error, Unsaved) or is_a_lost_worker(error):
             raise

@@ -5,11 +5,13 @@ from collections.abc import Iterator
 from typing import Any
 
 import torch
+import torch.distributed as dist
 from torch.distributed.fsdp import FSDPModule
 from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 
-from graywire.torch._train.agreement import gather
+from graywire._pytorch import NAME
+from graywire.torch._train.agreement import gather, has_ordered_sums
 from graywire.torch._train.callbacks import is_foreign
 from graywire.torch._train.packing import local
 
@@ -141,8 +143,10 @@ def _views(ddp: Any) -> list[str]:
 
 
 def _order(ddp: Any) -> list[str]:
-    """DDP lays its buckets out anew after its first pass, which a communication hook can see."""
-    if not (ddp._comm_hooks and ddp._has_rebuilt_buckets) or _sparse(ddp):
+    """DDP lays its buckets out anew after its first pass, which a hook or a rounded sum can show."""
+    is_exact = dist.get_backend(ddp.process_group) == NAME and not has_ordered_sums()
+    # To read the order takes as much memory as the gradients have.
+    if (is_exact and not ddp._comm_hooks) or not ddp._has_rebuilt_buckets or _sparse(ddp):
         return []
     names = {id(it): name for name, it in ddp.module.named_parameters()}
     buckets = ddp.reducer._get_zeros_like_grad_buckets()
