@@ -1,11 +1,19 @@
 """Finds the identity of a start, in the launcher's variables or else at torchrun's store."""
 
 import contextlib
+import os
 import re
 from collections.abc import Mapping
 from datetime import timedelta
 
 from graywire import _native
+
+
+def forget_another_jobs_variables() -> None:
+    """Removes those of Graywire's own that a rank has handed on to a job which it started."""
+    for name in _native.stale_variables(readable(os.environ)):
+        if "GRAYWIRE_" in name:
+            os.environ.pop(name, None)
 
 
 def is_torchruns(variables: Mapping[str, str]) -> bool:

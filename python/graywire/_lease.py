@@ -15,6 +15,7 @@ import time
 from typing import Any, NamedTuple
 
 from graywire import _native
+from graywire._launch import forget_another_jobs_variables
 
 #: Leads a program to its launcher's descriptors.
 _VARIABLE = "_GRAYWIRE_LEASE"
@@ -81,6 +82,7 @@ def take(seat: Seat, forker: int) -> None:
 
 
 def _inherited() -> Seat | None:
+    forget_another_jobs_variables()
     if _VARIABLE not in os.environ:
         return None
     folder, name, file, pipe, start, rank = json.loads(os.environ[_VARIABLE])

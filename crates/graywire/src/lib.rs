@@ -49,7 +49,7 @@ pub use graywire_settings::{
 pub use {
     driver::turns::Venue,
     graywire_join::Turn,
-    graywire_settings::{Caller, Command, Origin, Threads, Wrapper, set_command},
+    graywire_settings::{Caller, Command, Origin, Threads, Wrapper, inherited, set_command},
 };
 #[doc(hidden)]
 pub use {

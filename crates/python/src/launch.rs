@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use graywire::{Caller, Command, Origin, Rank, Settings, Turn, Venue, Wrapper};
+use graywire::{Caller, Command, Origin, Rank, Settings, Turn, Venue, Wrapper, inherited};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde::de::DeserializeOwned;
@@ -29,6 +29,18 @@ fn naming(variables: &BTreeMap<String, String>) -> PyResult<Settings> {
 pub fn identity(variables: BTreeMap<String, String>) -> PyResult<(String, u32)> {
     let settings = naming(&variables)?;
     Ok((settings.identity().map_err(raise)?, settings.size))
+}
+
+/// The variable, and its value, by which a job that a rank starts knows what it has only inherited.
+#[pyfunction]
+pub fn record_of_rank(variables: BTreeMap<String, String>) -> (&'static str, String) {
+    (inherited::GIVEN, inherited::record(|it| variables.get(it).cloned()))
+}
+
+/// Which of these are left over from another job's rank.
+#[pyfunction]
+pub fn stale_variables(variables: BTreeMap<String, String>) -> Vec<&'static str> {
+    inherited::stale(|it| variables.get(it).cloned())
 }
 
 /// Says which script this interpreter runs.

@@ -58,7 +58,8 @@ mod native {
     use crate::launch::{
         Reservation, are_alike, are_one_program, compare_turns, count_run, finished_jobs, has_gap,
         identity, is_late_to_replace, is_next_run, is_uninvited, latecomers, lose_count_of_tries,
-        may_replace, neighbourhood, note_failure, note_job, origin, seat, set_command, turn,
+        may_replace, neighbourhood, note_failure, note_job, origin, record_of_rank, seat,
+        set_command, stale_variables, turn,
     };
 
     #[pymodule_export]

@@ -30,7 +30,7 @@ pub const PART: &str = "part";
 /// A launcher, by the variables that it sets. These are the values of `GRAYWIRE_LAUNCHER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Launcher {
+pub(crate) enum Launcher {
     /// torchrun, or anyone else who sets `RANK`.
     Env,
     OpenMpi,
@@ -62,7 +62,7 @@ impl Launcher {
     const ALL: [Self; 4] = [Self::Env, Self::OpenMpi, Self::Pmi, Self::Slurm];
 
     /// The variables of the rank, the size, the local rank and the local size.
-    fn names(self) -> [&'static str; 4] {
+    pub(crate) fn names(self) -> [&'static str; 4] {
         match self {
             Self::Env => ["RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"],
             Self::OpenMpi => [
@@ -77,7 +77,7 @@ impl Launcher {
     }
 
     /// The variables whose values together name one start. The first must be there.
-    fn marks(self) -> &'static [&'static str] {
+    pub(crate) fn marks(self) -> &'static [&'static str] {
         match self {
             Self::Env => &["TORCHELASTIC_ERROR_FILE"],
             // Open MPI 4's namespace is a hash of 16 bits. The other is random.

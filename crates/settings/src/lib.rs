@@ -2,6 +2,8 @@
 //!
 //! `docs/settings.md` lists the variables.
 
+#[doc(hidden)]
+pub mod inherited;
 mod launcher;
 mod likeness;
 mod notes;

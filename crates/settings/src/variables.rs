@@ -34,11 +34,14 @@ pub struct Variables<'a> {
     lookup: &'a dyn Fn(&str) -> Option<String>,
     /// Every name that has been asked for, so that no list of them has to be kept.
     known: RefCell<BTreeSet<String>>,
+    /// Those that read as unset.
+    stale: Vec<&'static str>,
 }
 
 impl<'a> Variables<'a> {
     pub fn new(lookup: &'a dyn Fn(&str) -> Option<String>) -> Self {
-        Self { lookup, known: RefCell::new(OTHERS.iter().map(|&name| name.into()).collect()) }
+        let known = RefCell::new(OTHERS.iter().map(|&name| name.into()).collect());
+        Self { lookup, known, stale: crate::inherited::stale(lookup) }
     }
 
     pub fn text(&self, name: &str) -> Option<String> {
@@ -48,7 +51,7 @@ impl<'a> Variables<'a> {
     /// The same, even if it is empty.
     pub fn raw(&self, name: &str) -> Option<String> {
         self.known.borrow_mut().insert(name.into());
-        (self.lookup)(name)
+        (self.lookup)(name).filter(|_| !self.stale.contains(&name))
     }
 
     /// A number, a switch, one of some words, or JSON, as `T` requires.

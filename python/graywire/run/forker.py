@@ -23,7 +23,8 @@ from typing import Any, NamedTuple, NoReturn
 
 import torch.distributed as dist
 
-from graywire import _lease
+from graywire import _lease, _native
+from graywire._launch import readable
 from graywire.run import script
 
 #: The rank of the process that serves PyTorch's store.
@@ -242,6 +243,7 @@ def _serve_store(host: str, port: int) -> dist.TCPStore:
 
 def _run(options: argparse.Namespace, variables: dict[str, str]) -> NoReturn:
     os.environ.update(variables)
+    os.environ.update([_native.record_of_rank(readable(os.environ))])
     if int(variables["RANK"]) == STORE:
         _store = _serve_store(variables["MASTER_ADDR"], int(variables["MASTER_PORT"]))
         while True:
