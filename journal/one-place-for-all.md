@@ -1,7 +1,7 @@
 # When ranks must prove that they are at one place
 
 Calls are matched by their count. After an error a caller may repeat or skip a step, and Graywire sees only its calls. So it demands a resync with a step, but for callers that one and the same call must have stopped.
-Testers of `c39960d5` found four ways in which that exception, or the step itself, proved too little.
+Testers of `c39960d5` found several ways in which that exception, or the step itself, proved too little.
 
 | Bug | What was believed | What is asked now |
 |---|---|---|
@@ -9,6 +9,8 @@ Testers of `c39960d5` found four ways in which that exception, or the step itsel
 | KN8's third form | Callers that give no step have had equal errors | A step, from one that has recovered and called again with no success |
 | [NA6](bugs/NA6-a-regrowth-with-no-step-is-accepted.md) | A shrunk communicator is the same as its origin | A step, from one that comes back with calls made |
 | [NA1](bugs/NA1-a-regrowth-takes-two-histories-for-one.md) | Equal steps are equal states | A copy of the state, after work apart |
+| [NA7](bugs/NA7-shrink-group-resyncs-a-replacement-with-no-state.md), [NA8](bugs/NA8-a-rank-that-missed-a-resync-needs-no-step.md) | A caller is at the step of its last resync | A step, if that resync failed or followed a mismatch |
+| [NA9](bugs/NA9-a-recovery-that-times-out-is-spared-the-step.md) | Every error is that of a counted call | A step, after a `recover` that timed out |
 | RB13 | Any collective brings the state | A step that has moved |
 
 Each costs some sound programs a resync or a warning. That was the reason for leaving CK11 and RB13 before. A refusal can be mended by its caller, and a wrong sum cannot.

@@ -6,7 +6,7 @@
 //! tells that from a retry of the failed call alone, so those calls wait until all give one step.
 //! So do all its calls once it may have been stopped by another call than its peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -35,19 +35,28 @@ pub struct Heard {
     is_outlived: bool,
     /// A request that made no sense harms nothing, once its caller knows.
     is_invalid: bool,
+    is_timeout: bool,
 }
 
 impl Heard {
     /// One that is no request's outcome.
     pub fn in_group(group: GroupId) -> Self {
-        Self { group, ticket: None, place: None, is_outlived: false, is_invalid: false }
+        Self {
+            group,
+            ticket: None,
+            place: None,
+            is_outlived: false,
+            is_invalid: false,
+            is_timeout: false,
+        }
     }
 
     /// The `error` of a request.
     pub fn of(group: GroupId, ticket: Option<Ticket>, error: &Error) -> Self {
         let (is_outlived, is_invalid) =
             (*error == Error::Outlived, matches!(error, Error::Invalid(_)));
-        Self { group, ticket, place: None, is_outlived, is_invalid }
+        let is_timeout = matches!(error, Error::TimedOut(_));
+        Self { group, ticket, place: None, is_outlived, is_invalid, is_timeout }
     }
 
     /// The same, of the collective at this `place` in the count of calls.
@@ -80,6 +89,13 @@ pub(super) struct Usage {
     /// Whether it has heard one since the job's last resync.
     has_erred: bool,
     retry: Retry,
+    /// The last request to recover, and its communicator once the caller has heard that it timed
+    /// out. That error has no place in the count, and no peer need have had one.
+    recovery: Option<Ticket>,
+    timed_out_in: Option<GroupId>,
+    /// Each origin's last resync with a step, if that has failed or has followed a mismatch. The
+    /// caller may have yet to go to that step, and only another can show where it is.
+    moving: BTreeMap<GroupId, Ticket>,
     pub unheard: Unheard,
     /// Until when messages are [held](HOLD).
     held_until: Time,
@@ -151,6 +167,7 @@ impl Engine {
             let last = self.usage.steps.remove(&id);
             if let Request::ResyncAt(step) = *request {
                 self.usage.steps.insert(id, (step, None));
+                self.usage.moving.insert(self.shrinks.origin_of(id), ticket);
                 self.effects
                     .repeats
                     .extend(last.and_then(|it| it.1).map(|it| (ticket, it == step)));
@@ -170,6 +187,14 @@ impl Engine {
             }
         }
         self.usage.open.insert(ticket, (id, request.stream()));
+        if self.usage.timed_out_in.take_if(|it| *it == id).is_some()
+            && !matches!(request, Request::Shrink { .. })
+        {
+            self.require_steps(id, false);
+        }
+        if let Request::Join = request {
+            self.usage.recovery = Some(ticket).filter(|_| self.has_joined(id));
+        }
         self.usage.retry = match (self.usage.retry, request) {
             (Retry::Stopped, Request::Join | Request::Resync) => Retry::Rejoining,
             (Retry::Rejoining, Request::Collective(..)) => Retry::Begun(ticket),
@@ -215,6 +240,7 @@ impl Engine {
     fn is_stopped_with_all(&self, id: GroupId) -> bool {
         self.usage.unproven.is_none()
             && !matches!(self.usage.retry, Retry::Begun(_))
+            && !self.usage.moving.contains_key(&self.shrinks.origin_of(id))
             && !self.comes_from_elsewhere(id)
     }
 
@@ -227,7 +253,8 @@ impl Engine {
     }
 
     /// Learns that the caller has been handed an error, after which it may go on from anywhere.
-    pub fn handle_heard(&mut self, Heard { group, ticket, place, is_outlived, is_invalid }: Heard) {
+    pub fn handle_heard(&mut self, heard: Heard) {
+        let Heard { group, ticket, place, is_outlived, is_invalid, is_timeout } = heard;
         if is_invalid {
             let receiver = self.groups.fetch(group, &mut self.effects).zip(ticket);
             return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
@@ -242,6 +269,9 @@ impl Engine {
             // It may never resync, and a flush that has failed has told it of any refused send.
             self.usage.unheard.forget(|_| ticket.is_none());
             return;
+        }
+        if is_timeout && ticket.is_some() && ticket == self.usage.recovery {
+            self.usage.timed_out_in = Some(group);
         }
         if self.usage.retry == Retry::None {
             self.usage.retry = Retry::Stopped;
@@ -301,6 +331,7 @@ impl Engine {
             Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
                 self.usage.steps.entry(id).and_modify(|it| it.1 = Some(highest));
             }
+            Ok(Done::Joined { .. }) if !is_repeat => self.usage.moving.retain(|_, it| it != ticket),
             Ok(Done::Finished | Done::Received(_)) => {
                 self.note_handover_call(id, *ticket);
                 self.note_work(id);
@@ -359,7 +390,7 @@ impl Engine {
         self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
             self.usage.steps.remove(&id);
-            self.usage.retry = Retry::None;
+            (self.usage.retry, self.usage.timed_out_in) = (Retry::None, None);
             self.forget_lost_messages(id);
             if origin == GroupId::WORLD {
                 (self.usage.used, self.usage.has_erred) = (Used::Nothing, false);

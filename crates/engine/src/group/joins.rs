@@ -345,7 +345,8 @@ impl Group {
         let is_rivalled = effects.rivalled.contains_key(&self.id());
         self.participant
             .set_barred(must_wait || is_rivalled || effects.barred.iter().any(is_member));
-        if has_no_step && self.fence.may_hide_a_commit() {
+        if has_no_step && (self.fence.may_hide_a_commit() || self.point_to_point.has_missed_resync)
+        {
             self.require_step();
         }
     }

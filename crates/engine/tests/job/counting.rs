@@ -142,7 +142,7 @@ fn batches_that_are_retried_out_of_step_fail_until_all_resync() {
 
 #[test]
 fn a_call_after_a_join_that_timed_out_counts() {
-    let mut job = Job::new(2, 1);
+    let mut job = Job::retrying_in_place(2, 1);
     let now = job.now;
     job.engine(0).abandon(now, WORLD);
     job.run_for(MOMENT);

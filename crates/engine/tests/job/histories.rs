@@ -62,6 +62,44 @@ fn a_regrowth_needs_a_step_once_the_members_have_made_a_call() {
     }
 }
 
+fn resync_with_no_step(job: &mut Job) -> [Option<Error>; 3] {
+    ALL.map(|it| job.submit(it, WORLD, Request::Resync)).map(|it| job.wait(it).result.err())
+}
+
+#[test]
+fn the_next_resync_after_a_mismatch_needs_a_step_since_the_copy_may_be_unfinished() {
+    let mut job = Job::new(3, 1);
+    assert_eq!(give(&mut job, [42, 42, 0]), mismatch(0, 42, 0));
+    for needs_step in [true, false] {
+        assert_eq!(give(&mut job, [42; 3]), ALL.map(|_| Ok(())));
+        assert_sums(&mut job, WORLD, &ALL);
+        assert_eq!(
+            resync_with_no_step(&mut job),
+            ALL.map(|_| needs_step.then_some(Error::ResyncNeeded))
+        );
+    }
+}
+
+#[test]
+fn so_does_that_of_a_rank_which_has_missed_one() {
+    let mut job = Job::new(3, 1);
+    assert_eq!(resync_with_no_step(&mut job), [None, None, None]);
+    job.engine(2).miss_resync(WORLD);
+    assert_eq!(resync_with_no_step(&mut job), ALL.map(|_| Some(Error::ResyncNeeded)));
+}
+
+#[test]
+fn a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step() {
+    let mut job = Job::new(3, 1);
+    fail(&mut job, &[0, 1]);
+    fail(&mut job, &[2]);
+    assert!(!job.engine(0).must_resync(WORLD));
+    let recovery = job.submit(0, WORLD, Request::Join);
+    assert!(matches!(job.wait(recovery).result, Err(Error::TimedOut(_))));
+    job.join(WORLD, &ALL);
+    assert!(ALL.iter().all(|&it| job.engine(it).must_resync(WORLD)));
+}
+
 #[test]
 fn a_constant_step_still_agrees() {
     assert_eq!(give(&mut repeated_by([1, 2]), [10; 3]), ALL.map(|_| Ok(())));

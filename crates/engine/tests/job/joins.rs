@@ -11,7 +11,10 @@ use crate::harness::{DEADLINE, Job};
 use crate::settling::empty_broadcast;
 
 fn failed_pair() -> Job {
-    let mut job = Job::new(2, 1);
+    failed(Job::new(2, 1))
+}
+
+fn failed(mut job: Job) -> Job {
     let now = job.now;
     job.engine(0).abandon(now, WORLD);
     job.run_for(MOMENT);
@@ -88,7 +91,7 @@ fn a_rank_that_is_still_joining_is_told_of_an_exit() {
 #[test]
 fn a_join_that_has_timed_out_votes_no_more() {
     for hasty in [0, 1] {
-        let mut job = failed_pair();
+        let mut job = failed(Job::retrying_in_place(2, 1));
         for rank in [hasty, 1 - hasty] {
             let join = job.submit(rank, WORLD, Request::Join);
             assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
@@ -138,9 +141,8 @@ fn the_calls_that_it_has_made_meanwhile_still_count() {
 
         let again = again.unwrap_or_else(|| job.submit(1, WORLD, Request::Resync));
         let own = job.submit(0, WORLD, Request::Resync);
-        assert_eq!(job.wait(own).result.unwrap(), job.wait(again).result.unwrap());
-        assert_eq!([0, 1].map(|rank| job.engine(rank).calls(WORLD)), [1, 1]);
-        assert_in_step(&mut job, WORLD);
+        assert_only_a_step_goes_on(&mut job, [own, again]);
+        assert_eq!([0, 1].map(|rank| job.engine(rank).calls(WORLD)), [2, 2]);
     }
 }
 
