@@ -19,6 +19,7 @@ from torch.nn.parallel import DistributedDataParallel
 from graywire import GraywireError
 from graywire._pytorch import NAME
 from graywire.torch._gradients import check_cleared, mark_lost
+from graywire.torch._half_steps import mark_half_updates, note_ddp, refuse_old_graphs
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
 #: The DDPs from before a recovery that held nothing of a step, and so may go on or be replaced.
@@ -35,9 +36,16 @@ def reset_wrappers() -> None:
         if is_ours([getattr(wrapper, "process_group", None)]):
             _retire(wrapper)
     states: set[Any] = {reference() for reference in _module_state_mapping.values()}
-    for state in states:
-        if _is_a(state, "_fully_shard._fsdp_state", "FSDPState") and state._is_root:
-            _reset_fsdp2(state)
+    roots = [it for it in states if _is_a(it, "_fully_shard._fsdp_state", "FSDPState")]
+    # Of roots that share a context, none can be reset before the one whose reduction is open.
+    for root in sorted((it for it in roots if it._is_root), key=_awaits_anothers_reduction):
+        _reset_fsdp2(root)
+    mark_half_updates()
+
+
+def _awaits_anothers_reduction(root: Any) -> bool:
+    reduction = getattr(root._comm_ctx, "active_gradient_reduction", None)
+    return reduction is not None and reduction.owner is not root._state_ctx
 
 
 def _retire(wrapper: Any) -> None:
@@ -47,6 +55,7 @@ def _retire(wrapper: Any) -> None:
     # The failure may have ended its constructor.
     elif getattr(wrapper, "_lazy_init_ran", False):
         _retire_ddp(wrapper)
+        refuse_old_graphs(wrapper.module)
     else:
         _spared.add(wrapper)
 
@@ -128,6 +137,7 @@ def _note_wrapper(parent: Module, _name: str, child: Module | None) -> None:
     is_fsdp1 = _is_a(parent, "fully_sharded_data_parallel", "FullyShardedDataParallel")
     if child is not None and (is_fsdp1 or isinstance(parent, DistributedDataParallel)):
         _wrappers.add(parent)
+        note_ddp(parent, child)
         trained = {it for it in child.parameters() if it.requires_grad}
         for earlier in list(_spared):
             has_gone_on = earlier is parent or getattr(earlier, "_lazy_init_ran", False)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import torch.distributed as dist
 
 from graywire import Fenced, TimedOut, _lease
-from graywire.torch import _job
+from graywire.torch import _half_steps, _job
 from graywire.torch._train import callbacks, chance, compiling, loaders, precedence
 from graywire.torch._train.agreement import Refused, agree, catch_up, end_calls, gather
 from graywire.torch._train.judge import Judge
@@ -74,6 +74,7 @@ class _Training:
                 time.sleep(min(world.shortened_for(), world.join_timeout / 2).total_seconds())
             _job.label(0)
             _job.recover(0)
+            _half_steps.forget_updates()
 
     def attempt(self) -> Run:
         _job.label(0)

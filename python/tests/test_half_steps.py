@@ -1,0 +1,112 @@
+"""A step that a recovery has come into is never finished, or repeated, as if it were whole."""
+
+import copy
+import pickle
+
+import pytest
+import torch
+import torch.distributed as dist
+from test_torch_extras import init
+from test_torch_wrappers import layers, loss
+from torch.distributed import fsdp
+from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import SGD
+
+import graywire.torch
+
+
+def test_a_backward_pass_from_before_a_recovery_is_refused_and_any_later_one_is_not(job):
+    def main():
+        init()
+        # This graph saves no weight, so PyTorch does not notice a new wrapper's broadcast.
+        model = DistributedDataParallel(module := layers()[:1])
+        for wraps in (True, True, False):
+            old = loss(model, 0)
+            graywire.torch.recover(0)
+            loss(pickle.loads(pickle.dumps(module)), 0).backward()
+            with torch.no_grad():
+                loss(module, 0)
+            model = DistributedDataParallel(module) if wraps else module
+            with pytest.raises(graywire.GraywireError, match="would not be summed"):
+                old.backward()
+            loss(model, 0).backward()
+            assert not any(it._forward_pre_hooks for it in module.modules())
+
+    job.run(main)
+
+
+class Averaging(SGD):
+    """Its call comes after its base class's step, whose hooks PyTorch runs too."""
+
+    def step(self, closure=None):
+        super().step(closure)
+        dist.barrier()
+
+
+class Clipping(SGD):
+    """Its call comes before any write."""
+
+    def step(self, closure=None):
+        dist.barrier()
+        super().step(closure)
+
+
+OPTIMIZERS = {
+    "zero": lambda it: ZeroRedundancyOptimizer(it, SGD, lr=1),
+    "local": lambda it: PostLocalSGDOptimizer(SGD(it, lr=1), PeriodicModelAverager(1)),
+    "own": lambda it: Averaging(it, lr=1),
+    "clipping": lambda it: Clipping(it, lr=1),
+    "closure": lambda it: SGD(it, lr=1),
+}
+
+
+@pytest.mark.parametrize("kind", OPTIMIZERS)
+def test_an_update_that_failed_after_a_write_is_refused_until_it_is_loaded(job, kind):
+    def main():
+        init()
+        # This has PyTorch hook the base class's step.
+        SGD(layers().parameters())
+        model = DistributedDataParallel(module := layers())
+        optimizer = OPTIMIZERS[kind](list(module.parameters()))
+        plain = SGD(module.parameters(), lr=1)
+        saved = copy.deepcopy((plain if kind == "zero" else optimizer).state_dict())
+        loss(model, 0).backward()
+        dist.barrier()
+        graywire.torch.abandon()
+        with pytest.raises(graywire.GraywireError):
+            optimizer.step(*[dist.barrier] * (kind == "closure"))
+        graywire.torch.recover(0)
+        if kind not in ("clipping", "closure"):
+            with pytest.raises(graywire.GraywireError, match="would apply that twice"):
+                optimizer.step()
+            optimizer.load_state_dict(saved)
+        optimizer.step()
+
+    job.size = 2
+    job.run(main)
+
+
+@pytest.mark.skipif(
+    not hasattr(fsdp.FSDPModule, "finalize_backward"), reason="this FSDP2 finalizes by itself"
+)
+def test_roots_that_share_a_context_are_reset_whichever_has_a_reduction_open(job):
+    def main():
+        init()
+        mesh = init_device_mesh("cpu", (2,))
+        stages = [fsdp.fully_shard(torch.nn.Linear(8, 8), mesh=mesh) for _ in range(3)]
+        fsdp.share_comm_ctx(stages)
+        for stage in stages:
+            stage.set_manual_backward_finalization(True)
+            loss(stage, 0).backward()
+            stage.finalize_backward()
+        for stage in stages:
+            stage.zero_grad()
+            loss(stage, 0).backward()
+            stage.finalize_backward(async_op=True)
+            graywire.torch.recover(0)
+
+    job.size = 2
+    job.run(main)
