@@ -1,16 +1,17 @@
 """A step that a recovery has come into is never finished, or repeated, as if it were whole."""
 
 import copy
+import os
 import pickle
 
 import pytest
 import torch
 import torch.distributed as dist
 from test_torch_extras import init
-from test_torch_wrappers import layers, loss
+from test_torch_wrappers import can_reset, layers, loss, sharded
 from torch.distributed import fsdp
 from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
-from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import SGD
@@ -110,3 +111,39 @@ def test_roots_that_share_a_context_are_reset_whichever_has_a_reduction_open(job
 
     job.size = 2
     job.run(main)
+
+
+@can_reset
+@pytest.mark.parametrize("place", ["forward", "backward", "within"])
+def test_fsdp2_is_reset_after_a_failure_in_its_pass_though_it_shards_on_gloo(job, tmp_path, place):
+    def fail_once(*_):
+        while faults:
+            graywire.torch.abandon()
+            faults.pop()
+            if place == "within":
+                return graywire.torch.recover(0)
+            dist.barrier()
+
+    def gradients(model):
+        model.zero_grad()
+        loss(model, 0).backward()
+        return [it.grad.to_local().tolist() for it in model.parameters()]
+
+    def main():
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("graywire", f"file://{tmp_path}/store", rank=rank, world_size=2)
+        model = sharded(DeviceMesh.from_group(dist.new_group(backend="gloo"), "cpu"))
+        model[1].set_all_reduce_hook(fail_once)
+        if place == "forward":
+            model[1].register_forward_pre_hook(fail_once)
+        expected = gradients(model)
+        dist.barrier()
+        faults.append(True)
+        if place != "within":
+            with pytest.raises(graywire.GraywireError):
+                gradients(model)
+            graywire.torch.recover(0)
+        return [gradients(model) for _ in range(2)] == [expected] * 2
+
+    job.size, job.variables["GLOO_SOCKET_IFNAME"], faults = 2, "lo", []
+    assert all(job.run(main))

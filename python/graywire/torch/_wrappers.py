@@ -6,10 +6,12 @@ buckets that a replacement's new one has, so those two must be made afresh.
 """
 
 import sys
+import traceback
 import weakref
 from collections.abc import Iterable
 from typing import Any, NoReturn
 
+import torch
 import torch.distributed as dist
 from torch.distributed._composable_state import _module_state_mapping
 from torch.nn import Module
@@ -33,7 +35,7 @@ def reset_wrappers() -> None:
     for group in [it for it in queues if is_ours([it])]:
         del queues[group]
     for wrapper in list(_wrappers):
-        if is_ours([getattr(wrapper, "process_group", None)]):
+        if is_ours([getattr(wrapper, "process_group", None)]) or _were_cut_short([wrapper]):
             _retire(wrapper)
     states: set[Any] = {reference() for reference in _module_state_mapping.values()}
     roots = [it for it in states if _is_a(it, "_fully_shard._fsdp_state", "FSDPState")]
@@ -81,7 +83,10 @@ def _retire_ddp(wrapper: Any) -> None:
 def _reset_fsdp2(root: Any) -> None:
     groups = [it for state in root._state_ctx.all_states for it in _param_groups(state)]
     names = "shard_process_group", "replicate_process_group"
-    if not is_ours(getattr(it.mesh_info, name, None) for it in groups for name in names):
+    shards = (getattr(it.mesh_info, name, None) for it in groups for name in names)
+    context = root._state_ctx
+    is_begun = context.post_backward_final_callback_queued or context.iter_forward_root is not None
+    if not (is_ours(shards) or _were_cut_short([*context.all_states, *groups], is_begun)):
         return
     if not hasattr(root, "_reset_iter_state"):
         remedy = "build it again and load its weights, or use a PyTorch with `reset_iter_state`"
@@ -100,6 +105,16 @@ def _reset_fsdp2(root: Any) -> None:
         return root._pre_backward(*args)
 
     root._pre_backward = check_first
+
+
+def _were_cut_short(parts: list[Any], is_begun: bool = False) -> bool:
+    """Whether an error has ended a pass of these parts of an FSDP, whichever backend it shards on."""
+    states = [vars(it).get("_training_state", vars(it).get("training_state")) for it in parts]
+    if not (is_begun or any(getattr(it, "name", "IDLE") != "IDLE" for it in states)):
+        return False
+    # A pass that recovers from within will go on.
+    codes = {frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())}
+    return torch._C._current_graph_task_id() < 0 and Module._call_impl.__code__ not in codes
 
 
 def _param_groups(state: Any) -> list[Any]:
