@@ -2,7 +2,7 @@
 
 ## The problem
 
-Thousands of random faults within jobs gave no wrong sum at `c39960d5`, but callers that *ended* something did. Five testers' finds came to two broken rules.
+Thousands of random faults within jobs gave no wrong sum at `c39960d5`, but callers that *ended* something did. Four testers' finds came to two broken rules.
 
 1. **What a vote rests on cannot change or vanish.** In a reduce-scatter a rank votes once it has its own shard, while a neighbour may still have to read its lent input.
    A rank that closed forgot its loans, and freeing the bucket then zeroed it ([DP1](bugs/DP1-a-freed-bucket-is-summed-as-zeros.md)).

@@ -110,7 +110,9 @@ def run(comm):
             play.see_through()
         if play.ending == "close":
             meet(number)
-            comm.close(), kept.clear()
+            kept.clear()
+            with contextlib.suppress(graywire.GraywireError):  # It rightly says so if its message was for the rank that has left.
+                comm.close()
             os.environ["GRAYWIRE_LAUNCH"] = f"{launch}{number}"
             comm = graywire.init(deadline=deadline)
         else:
