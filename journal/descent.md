@@ -50,7 +50,7 @@ A save on a signal always falls in that window, and is followed by an exit or a 
 ## The test
 
 `python/tests/test_snapshot_descent.py` draws 16 jobs for each seed, on two of four hosts. Between jobs a trial or a run may end, a launcher may miss the good end, or checkpoints may be deleted. Each job keeps one host of the last.
-Its state must come from the present run, and from no more than one snapshot back.
+Its state must come from the present run, and from no more than one snapshot back. Four seeds are in the suite, and all four fail on `c39960d5`. Eleven more passed once.
 
 ## Cost
 

@@ -154,7 +154,11 @@ def test_tr3_a_host_that_was_away_at_the_end_gives_the_next_run_nothing(attempt,
 def test_tr11_nor_the_next_trial(attempt, tmp_path, end):
     story = Story(attempt, tmp_path, name="")
     story.check("AB", 14)
-    story.check("AC", 1, end=end) if end else story.check("AC")
+    if end:
+        story.check("AC", 1, end=end)
+    else:
+        # A second trial erases the first one's folders, and their marks.
+        story.check("AC"), story.next_trial(), story.check("AC")
     story.next_trial()
     story.check("AC", 9 * (not end))
     story.check("AB")
