@@ -12,4 +12,4 @@
 
 **Test.** `test_tr6_` and `test_a_quorum_that_is_told_to_end_` in `python/tests/test_run_last_copies.py`.
 
-**Cost.** In a run with spares, a launcher that is told to end stays for at least 1.8 s. Ranks that are saving are stopped if so many launchers are killed or cut off that no quorum is left.
+**Cost.** A launcher of several that is told to end stays for at least 1.8 s. Ranks that are saving are stopped if so many launchers are killed or cut off that no quorum is left.

@@ -2,8 +2,10 @@
 
 import pytest
 from test_checkpoints import Site
+from test_run_plans import spare_of
 from test_run_saves import saving
-from virtual_run import Network
+from test_run_silence import strike
+from virtual_run import Network, started
 
 from graywire import _lease
 
@@ -37,6 +39,26 @@ def test_ms9_a_job_that_has_grown_by_a_bad_host_goes_on_without_it(hosts, leeway
     network.broken = set()
     network.start(hosts), network.run(10)
     assert len(network.places()) == hosts + 1
+
+
+def test_no8_under_train_a_spare_of_another_size_takes_no_place():
+    network = started(0, 3, 1)
+    network.machines[spare_of(network)].host.note(size=2)
+    places, network.endpoints = network.places(), network.indexes
+    strike(network, "kill", places[1]), network.run(10)
+    assert not network.plan.job and not network.plan.spares and not network.ended
+    network.start(places[1]), network.run(5)
+    assert network.places() == places and not network.returns_to_start
+
+
+@pytest.mark.parametrize("spares", [0, 2])
+@pytest.mark.parametrize("are_all_told", [False, True])
+def test_no2_copies_are_kept_only_while_some_launcher_remembers_the_run(spares, are_all_told):
+    network = started(0, 3, spares)
+    for it in network.indexes if are_all_told else network.places()[:1]:
+        network.signal(it)
+    network.run(5)
+    assert {it.exit.is_over for it in network.ended} == {are_all_told}
 
 
 @pytest.mark.parametrize("max_restarts", [1, 2, 6])

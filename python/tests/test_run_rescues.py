@@ -157,6 +157,25 @@ def test_a_launcher_whose_folder_takes_nothing_erases_nothing_and_says_so(start,
     assert len({it.parts[-5] for it in run.folder.glob("?/memory/*/call.*/*-*")}) == 2
 
 
+def test_no7_a_drain_onto_a_spare_with_no_room_leaves_the_save_in_the_folder(start):
+    drained, other = (run := start("--nnodes=2", "--spares=1")).saving("AB", 2)
+    (run.folder / "C").mkdir(), (run.folder / "C" / "memory").touch()
+    run.boot("C"), run.signal(drained, signal.SIGUSR1)
+    assert run.join(drained) == [0] and run.loads(2) == {("3", "True")}
+    run.signal([other, "C"], signal.SIGSTOP), run.kill([other, "C"]), run.empty("AB"), run.forget()
+    start("--nnodes=2").boot("FG")
+    assert run.loads(2) == {("3", "True")}
+
+
+def test_no8_a_spare_with_fewer_ranks_takes_a_place(start, monkeypatch):
+    count = lambda _: 1 if os.environ["HOST"] == "C" else 2  # noqa: E731
+    monkeypatch.setattr(launcher, "determine_local_world_size", count)
+    lost = (run := start("--nnodes=2", "--spares=1", "--nproc-per-node=auto")).saving("AB", 4)[0]
+    run.boot("C"), run.kill(lost), run.empty(lost)
+    assert run.loads(3) == {("2", "True")}
+    assert [it[2] for it in run.of(["loaded"], 3)] == [*"012"]
+
+
 def test_ms11_with_no_spare_a_save_needs_no_lease(start):
     first, second = (run := start("--nnodes=2")).saving("AB", 2)
     run.signal(second, signal.SIGSTOP)

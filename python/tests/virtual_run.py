@@ -38,7 +38,7 @@ class Machine:
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
         self.saves = Saves(network.folders, index)
         variables = network.variables
-        self.host = Host(self.id, report, 1, False, self, variables, self.saves, lambda _: kept)
+        self.host = Host(self.id, report, False, self, variables, self.saves, lambda _: kept)
         rules = network.rules._replace(breaks_ties=index == network.tie_breaker)
         self.agreement = Agreement(self.id, contact, rules, self.host.report, network.now)
         self.agreement.endpoints = [[1, f"10.0.{it}"] for it in network.endpoints]

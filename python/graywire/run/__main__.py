@@ -75,11 +75,11 @@ def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int
         tie = ", or one fewer with the host that has --node-rank 0"
         tie *= rules.size % 2 == 0 and not rules.breaks_ties
         _log.info("so that two jobs never run, one needs %d launchers%s", rules.quorum, tie)
-    report = Report(socket.gethostname(), port, options.node_rank)
+    report = Report(socket.gethostname(), port, options.node_rank, size)
     # Pods share no memory, so each is a server. Its name says which machine that is on.
     server = f"{runs.machine()}-{secrets.token_hex(6)}"
     variables = functools.partial(_variables, options, size, server)
-    host = Host(name, report, size, rules.max_restarts != 0, forker, variables, Saves())
+    host = Host(name, report, rules.max_restarts != 0, forker, variables, Saves())
     return Launcher(Agreement(name, link.contact, rules, host.report, time.monotonic()), host)
 
 
@@ -126,8 +126,8 @@ def _variables(
         "GRAYWIRE_LAUNCH": f"{given}+start={plan.job}" if given else plan.job,
         "GRAYWIRE_LAUNCHER": "env",
         "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or server,
-        "WORLD_SIZE": len(plan.places) * size,
-        "ROLE_WORLD_SIZE": len(plan.places) * size,
+        "WORLD_SIZE": sum(plan.ranks),
+        "ROLE_WORLD_SIZE": sum(plan.ranks),
         "LOCAL_WORLD_SIZE": size,
         "GROUP_RANK": place,
         "GROUP_WORLD_SIZE": len(plan.places),

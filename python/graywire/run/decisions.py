@@ -36,7 +36,11 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
         return plan
     after = _next(plan, view, rules)
     is_stopping = any(it.is_stopping for k, it in view.reports.items() if k not in view.silent)
-    return _note_debts(after, plan.places, view, rules)._replace(is_stopping=is_stopping)
+    leaving = {launcher for launcher, it in view.reports.items() if it.is_leaving}
+    after = after._replace(
+        is_stopping=is_stopping, is_deserted={*view.contacts} <= leaving | view.dead
+    )
+    return _note_debts(after, plan.places, view, rules)
 
 
 def _note_debts(plan: Plan, before: tuple[str, ...], view: View, rules: Rules) -> Plan:

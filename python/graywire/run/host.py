@@ -1,5 +1,7 @@
 """This host's ranks: it starts and stops them as the plan says, and reports how they fare."""
 
+import bisect
+import itertools
 import logging
 import math
 import os
@@ -25,6 +27,8 @@ class _Job:
     """What is known of this host's part in one job."""
 
     places: tuple[str, ...] = ()
+    #: The number of the rank after each place's last.
+    ends: tuple[int, ...] = ()
     #: The variables of each rank that runs.
     ranks: dict[int, dict[str, str]] = field(default_factory=dict)
     #: How far each rank has said that it is in ``train``, and which process said so.
@@ -44,21 +48,23 @@ class _Job:
     may_replace: bool = True
     partners: set[str] = field(default_factory=set)
 
+    def place_of(self, rank: int) -> int:
+        return bisect.bisect_right(self.ends, rank)
+
 
 class Host:
     def __init__(
         self,
         launcher: str,
         report: Report,
-        size: int,
         may_restart: bool,
         forker: Forker,
         variables: Callable[[Plan, int], dict[str, str]],
         saves: Saves,
         kept: Callable[[str], Kept] = lambda run: last_kept(run=run),
     ) -> None:
-        """``variables`` gives those that all ``size`` ranks of a place have."""
-        self.launcher, self.report, self.size = launcher, report, size
+        """``variables`` gives those that all ranks of a place have."""
+        self.launcher, self.report = launcher, report
         self.forker, self._variables, self.copies = forker, variables, Copies()
         self.may_restart, self.saves = may_restart, saves
         #: Counts the times that the ranks were killed. Those of an earlier start hold no lease.
@@ -116,13 +122,14 @@ class Host:
             return
         self._jobs.add(plan.job)
         self.note(has_served=True)
-        self._job, place = _Job(plan.places), plan.places.index(self.launcher)
+        self._job = _Job(plan.places, (*itertools.accumulate(plan.ranks),))
+        place = plan.places.index(self.launcher)
         _log.info("%s takes place %d, after %d restarts", report.name, place, plan.restarts)
         common = self._variables(plan, place)
         if place == 0:
             self.forker.fork(self.start, common | {"RANK": str(STORE)})
-        for local in range(self.size):
-            rank = place * self.size + local
+        for local in range(report.size):
+            rank = sum(plan.ranks[:place]) + local
             own = {"RANK": str(rank), "ROLE_RANK": str(rank), "LOCAL_RANK": str(local)}
             self._fork(rank, common | own)
 
@@ -183,7 +190,7 @@ class Host:
                 job.paused.add(rank) if detail else job.paused.discard(rank)
             case "suspects":
                 job.suspects[rank] = detail
-                places = {it // self.size for it in job.suspects.values() if it is not None}
+                places = {job.place_of(it) for it in job.suspects.values() if it is not None}
                 self.note(suspects=tuple(sorted(places)))
             case "entered":
                 job.calls[rank] += rank not in job.replacing
@@ -221,7 +228,7 @@ class Host:
     def _on_shares(self, ranks: list[int] | None) -> None:
         job = self._job
         # The set only grows, so that the plan does not change with each snapshot.
-        job.partners.update(job.places[it // self.size % len(job.places)] for it in ranks or ())
+        job.partners.update(job.places[job.place_of(it) % len(job.places)] for it in ranks or ())
         job.partners.discard(self.launcher)
         partners = tuple(sorted(job.partners)) if len(job.partners) <= _MOST_PARTNERS else None
         self.note(partners=(self.launcher,) if ranks is None else partners)

@@ -107,11 +107,12 @@ class Launcher:
         if self.ending and report.is_leaving:
             # The others may need this launcher's vote to stop the job, or to save as they end.
             is_placed = plan.job and agreement.id in plan.places and agreement.id not in plan.done
-            is_voter = rules.may_swap and self._has_quorum
+            is_voter = rules.size > 1 and self._has_quorum
             may_be_needed = (is_placed or is_voter) and not has_lingered
-            if not plan.end and (may_be_needed or (is_voter and plan.is_stopping)):
+            may_be_needed = may_be_needed or (is_voter and rules.may_swap and plan.is_stopping)
+            if may_be_needed and not plan.end:
                 return None
-            is_over = bool(plan.end) or rules.size == 1
+            is_over = bool(plan.end) or plan.is_deserted or rules.size == 1
             return Exit(128 + self.ending, f"ended by signal {self.ending}", is_over)
         is_alone = ran > self._well + _LAST_WAIT
         if end := plan.end or (agreement.accepted.end if is_alone else None):

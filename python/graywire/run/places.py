@@ -28,7 +28,13 @@ class Hosts:
         #: The ways that each host has lost. One that works for no follower is the leader's loss.
         self.lost = {it: good.intersection(report.lost_ways) for it, report in followers.items()}
         self.lost[view.leader] = {way for it in followers.values() for way in it.lost_ways} - good
-        self.spares = self.staying.keys() - set(plan.places)
+        #: The snapshots of ``train`` fit only as many ranks as have made them.
+        self.misfits = {
+            launcher
+            for launcher, it in self.staying.items()
+            if plan.is_training and plan.ranks and it.size not in plan.ranks
+        }
+        self.spares = self.staying.keys() - set(plan.places) - self.misfits
 
     def name(self, launcher: str) -> str:
         report = self.view.reports.get(launcher)
@@ -130,7 +136,7 @@ class Hosts:
             return plan
         if plan.verdict and view.silent.isdisjoint(plan.places):
             return plan._replace(end=(1, plan.verdict))
-        free = [it for it in self.staying if it in stopped]
+        free = [it for it in self.staying if it in stopped and it not in self.misfits]
         missing = plan.keepers.keys() - set(free)
         if awaited := _awaited(plan, missing, missing & (view.silent - view.dead)):
             if awaited != plan.awaited:
@@ -157,7 +163,7 @@ class Hosts:
             plan = plan._replace(call=0)
         places = self._seat(plan, self._choose(plan, free, missing))
         is_poor = len(places) < max(sizes) or any(any(self._dislike(plan, it)) for it in places)
-        if is_poor and len(free) < len(self.staying):
+        if is_poor and len(free) < len(self.staying) - len(self.misfits):
             # A spare has yet to answer.
             return plan
         way = self.way_among(places) or 0
@@ -166,6 +172,7 @@ class Hosts:
             recalled=(),
             job=job,
             places=places,
+            ranks=tuple(view.reports[it].size for it in places),
             master=master,
             way=way,
             done=(),
@@ -196,6 +203,7 @@ class Hosts:
                 else:
                     out.add(it)
         order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.most))
+        order.sort(key=lambda it: -self.staying[it].size)
         # A launcher that is started again finds its host's copies.
         addresses = {self.view.contacts[it][1] for it in plan.keepers}
         order.sort(key=lambda it: (self.view.contacts[it][1] not in addresses, it not in placed))

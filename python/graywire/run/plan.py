@@ -15,6 +15,8 @@ class Report(NamedTuple):
     #: Where the host would serve PyTorch's store, and the place that it would like.
     port: int
     wish: int | None = None
+    #: How many ranks it would run.
+    size: int = 1
     #: When an earlier launcher last kept a snapshot of this run here, by the wall clock, and the
     #: furthest step of a first call's. Both are 0 if it kept none.
     kept_at: float = 0.0
@@ -86,6 +88,8 @@ class Plan(NamedTuple):
     #: Each place's launcher, and those whose ranks have all ended well.
     places: tuple[str, ...] = ()
     done: tuple[str, ...] = ()
+    #: How many ranks each place has.
+    ranks: tuple[int, ...] = ()
     #: PyTorch's store, and the way to it.
     master: tuple[str, int] = ("", 0)
     way: int = 0
@@ -110,6 +114,8 @@ class Plan(NamedTuple):
     losses: int = 0
     #: Whether some host's ranks have time to end, for which they need the quorum.
     is_stopping: bool = False
+    #: Whether every launcher has been told to end, so that none will remember the run's name.
+    is_deserted: bool = False
     #: The job and the call of ``train`` that those are known from, and whether a job has since begun
     #: an earlier call afresh, so that the snapshot has yet to be fetched.
     kept_by: str = ""
