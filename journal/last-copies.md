@@ -46,7 +46,15 @@ Plain PyTorch cannot load pieces, so once a run is over one launcher joins them.
 
 ## Costs
 
-@COSTS@
+`benchmarks/checkpoints/measure.py --megabytes 128 --ranks 1 --count 3` ran three times on each version, in turn, on four cores of a busy machine with a local disk. The new version was a debug build, and c39960d5 a release build.
+So the figures are rough, and show no difference beyond their noise. On a disk that shares the job's network, the background write will slow a restart more.
+
+| In seconds | c39960d5 | Now |
+|---|---|---|
+| A save to memory, the median of a run | 1.24, 0.98, 0.93 | 0.99, 1.03, 0.87 |
+| A save to disk | 1.21, 1.75, 1.62 | 1.53, 1.84, 1.68 |
+| The next job's load | 1.48, 1.57, 1.61 | 1.67, 1.85, 1.28 |
+| From a host's silence to the first step | 5.05, 4.39, 5.47 | 5.32, 5.45, 4.35 |
 
 A restart writes the save once more, beside the next job's start, and hosts that have the same piece may both write it: 296 MB for a save of 256 MB. The disk needs room for three saves, where it was two.
 A job's first save goes to disk unless it has just loaded that folder (UR9), and so does every save of launchers that share one machine (UR4).
