@@ -37,15 +37,16 @@ A detour keeps some of its route's next hops, and at least one. The daemons' nex
 
 ## Where no agent answers
 
-A spine with no agent hears no warning, so only FRR can stop it from sending by the link. There the port is still hidden, under stricter rules (`uplinks/withdrawals.rs`).
-Each route must keep *more* than half of its ports, so two leaves that choose at once still share a spine. Every doubt recalls all ports at once, and it is the hiding again that waits.
+A spine with no agent hears no warning, so only FRR can stop it from sending by the link. At first the port was still hidden there, under stricter rules ([the patch](hiding-where-no-agent-answers.patch)).
+Each route had to keep *more* than half of its ports, so two leaves that choose at once still share a spine. Every doubt recalls all ports at once, and it is the hiding again that waits.
 A spine's own address still has to be guessed: it is one host address on a port that leads to three quarters of all destinations. That errs toward hiding nothing, and my first test fabric, of two leaves and three spines, was too small to pass it.
 
-Here the rule does not hold fully. A pulled cable can part two leaves until BGP has started again, and a leaf that starts behind a hidden port waits up to 5 minutes ([KB25](bugs/KB25-a-leaf-that-starts-behind-a-hidden-port.md)).
+The rule did not hold fully. A pulled cable could part two leaves until BGP had started again, and a leaf that started behind a hidden port waited up to 5 minutes ([KB25](bugs/KB25-a-leaf-that-starts-behind-a-hidden-port.md)).
+A gray link is better than none, so that was taken out too, and agents now hide nothing.
 
 ## The price
 
 - A switch with no agent, or an old one, is no longer turned away from a faulty link between two agents.
-- With two spines or parallel cables, and no agent on the spines, only the leaf's own traffic leaves the link.
+- With no agent on the spines, only the leaf's own traffic leaves the link.
 - A detour hides a change of its route until the agent has read the routes again, and for up to 2 s if the agent is paused. If the agent and its shell are both killed, it stays until an agent starts. That was so before, but detours lasted a tenth of a second.
 - While a detour stands, a shell is started each second. While a warning stands, each query is up to 330 bytes longer.

@@ -4,9 +4,7 @@
 """
 
 import contextlib
-import json
 import secrets
-import signal
 import subprocess
 
 import namespaces
@@ -100,26 +98,16 @@ def test_a_gray_uplink_stays_out_when_a_host_goes_and_serves_a_leaf_that_starts_
     wait_for("the leaf is reached", lambda: fabric.next_hops("l0", "l1") == {"swu0"})
 
 
-def test_an_uplink_to_a_spine_with_no_agent_is_hidden_from_frr_while_that_is_safe(stack, tmp_path):
+def test_an_uplink_to_a_spine_with_no_agent_is_left_but_never_hidden_from_frr(stack, tmp_path):
     fabric = Fabric(stack, Shape(servers=8, nics=1, per_leaf=4, spines=3))
     leaf, key = fabric.nodes["l0"], tmp_path / "key"
-    # More destinations, so that the spines' own addresses are under a quarter of all.
-    hops = [f"nexthop via 10.{100 + it}.0.1" for it in range(3)]
-    leaf.ip(*(f"route add 11.0.{it}.0/24 proto ospf metric 20 {' '.join(hops)}" for it in range(8)))
     key.write_text(secrets.token_hex(16))
     words = [GRAYWIRE, "agent", "swu*", "--key-file", key, "--state", tmp_path / "state"]
     agent = leaf.start(*words, stderr=subprocess.PIPE, text=True)
     stack.callback(agent.kill)
     assert any("no agent answers" in line for line in agent.stderr)
     leaf.run(GRAYWIRE, "agent", "submit", "swu0", "--loss=0.01", "--seconds=600", "--key-file", key)
-
-    def is_hidden():
-        return json.loads(leaf.run("ip", "-json", "link", "show", "swu0"))[0]["operstate"] != "UP"
-
-    wait_for("the far leaf has left it", lambda: fabric.next_hops("l1", "l0") == {"swu1", "swu2"})
-    agent.send_signal(signal.SIGSTOP)
-    wait_for("a paused agent's port is back", lambda: not is_hidden())
-    agent.send_signal(signal.SIGCONT)
-    wait_for("it is hidden again", is_hidden)
+    wait_for("the leaf has left it", lambda: fabric.next_hops("l0", "l1") == {"swu1", "swu2"})
+    assert not happens(lambda: "swu0" not in fabric.next_hops("l1", "l0"), 3)
     fabric.nodes["l1"].ip("link set swu1 down", "link set swu2 down")
-    wait_for("it is recalled", lambda: fabric.next_hops("l0", "l1") == {"swu0"})
+    wait_for("it is used again", lambda: fabric.next_hops("l0", "l1") == {"swu0"})

@@ -41,11 +41,6 @@ impl Trial {
         self.has_far_agent |= self.neighbour.is_some();
     }
 
-    /// Whether it has had the time to find an agent at the other end, and never has.
-    pub fn is_alone(&self) -> bool {
-        !self.has_far_agent && self.ticks >= SEARCH_TICKS
-    }
-
     /// Whether it has lost its carrier, which must be remembered.
     pub fn follow_carrier(&mut self, has_carrier: bool) -> bool {
         self.is_unplugged_for_good &= !has_carrier;

@@ -16,10 +16,8 @@ impl Daemon {
         }
         uplinks.update(self.ports.iter().map(|it| Link {
             index: it.interface.index,
-            has_carrier: it.interface.has_carrier,
             is_testing: it.interface.is_testing,
             loss_ppm: it.told.map(|(fault, _)| fault.loss_ppm),
-            is_alone: it.trial.is_alone(),
             neighbour: it.port.neighbour().map(|it| it.agent),
             warnings: it.handles.warnings.clone(),
         }));

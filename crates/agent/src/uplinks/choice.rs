@@ -17,12 +17,9 @@ const ALL_PPM: u32 = 1_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Link {
     pub index: u32,
-    pub has_carrier: bool,
     pub is_testing: bool,
     /// What it loses, if there is a verdict against it.
     pub loss_ppm: Option<u32>,
-    /// Whether it has looked for an agent at its other end, and has never found one.
-    pub is_alone: bool,
     /// The agent at its other end, and what that has said.
     pub neighbour: Option<u32>,
     pub warnings: Warnings,

@@ -1,7 +1,7 @@
 //! Undoes the agent's changes to routing if it ends, or has been paused for 2 s.
 //!
-//! A detour hides all later changes to its route, and a port that is out could never be recalled.
-//! The kernel has no lease for either, so a shell waits beside the agent, and is replaced each second.
+//! A detour hides all later changes to its route. The kernel has no lease for routes, so a shell
+//! waits beside the agent, and is replaced each second.
 
 use std::io::{self, Write};
 use std::process::Child;
@@ -11,27 +11,23 @@ use crate::linux::routes::DETOUR_METRIC;
 use crate::process::shell;
 
 const RENEWAL: Duration = Duration::from_secs(1);
-/// The kernel closes its input however the agent ends. `$0` is the metric, and then the ports.
+/// The kernel closes its input however the agent ends. `$0` is the metric.
 const SCRIPT: &str = r#"trap '' HUP INT TERM; [ "$(timeout 2 cat)" ] && exit
-set -f; set -- $0; metric=$1; shift
-for port; do ip link set dev "$port" state up; done
-for family in 4 6; do ip -$family route flush table all proto zebra metric "$metric"; done"#;
+for family in 4 6; do ip -$family route flush table all proto zebra metric "$0"; done"#;
 
 /// A shell that does its work when this is dropped, unless it has been dismissed.
 pub struct Keeper {
     shell: Child,
-    ports: Vec<String>,
     since: Instant,
 }
 
 impl Keeper {
-    pub fn start(ports: Vec<String>) -> io::Result<Self> {
-        let shell = shell(SCRIPT, &format!("{DETOUR_METRIC} {}", ports.join(" ")))?;
-        Ok(Self { shell, ports, since: Instant::now() })
+    pub fn start() -> io::Result<Self> {
+        Ok(Self { shell: shell(SCRIPT, &DETOUR_METRIC.to_string())?, since: Instant::now() })
     }
 
-    pub fn still_serves(&self, ports: &[String]) -> bool {
-        self.since.elapsed() < RENEWAL && self.ports == ports
+    pub fn still_serves(&self) -> bool {
+        self.since.elapsed() < RENEWAL
     }
 
     /// Replaces the shell, if that is due, so that long work does not pass for a pause. If no other
@@ -39,7 +35,7 @@ impl Keeper {
     pub fn renew(&mut self) {
         if self.since.elapsed() >= RENEWAL {
             self.since = Instant::now();
-            if let Ok(new) = Self::start(self.ports.clone()) {
+            if let Ok(new) = Self::start() {
                 std::mem::replace(self, new).dismiss();
             }
         }

@@ -5,15 +5,12 @@
 //! it out on their way there. The daemons see none of this, so they always know every way, and a gray
 //! link carries traffic again as soon as it is the last. `journal/uplinks-that-never-part.md` says why.
 //!
-//! Only a link with no agent at its other end may also be hidden from the daemons (`withdrawals`).
-//!
 //! All of it waits for the kernel's lock on networks, so it has a thread of its own.
 
 mod choice;
 mod keeper;
 mod router;
 mod warnings;
-mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -114,13 +111,13 @@ impl Uplinks {
 fn serve(news: &Mailbox<Option<Vec<Link>>>, notices: &Notices, decisions: &Mailbox<Decision>) {
     let (mut router, mut links, mut told) = (Router::default(), Vec::<Link>::new(), None);
     // When the routes were last read, for as long as they are followed.
-    let (began, mut looked_at) = (Instant::now(), None::<Instant>);
+    let mut looked_at = None::<Instant>;
     loop {
         match news.take() {
-            Some(None) => return router.review(began.elapsed(), &[], true, drop),
+            Some(None) => return router.review(&[], true, drop),
             Some(Some(latest)) => {
                 let is_new = |it: &&Link| links.iter().all(|old| old.index != it.index);
-                // An earlier agent has left it so, if its keeper was killed with it.
+                // An agent of c39960d5 has left it so, if it was killed with its shell.
                 let left_out = latest.iter().filter(is_new).filter(|it| it.is_testing);
                 left_out.for_each(|it| router::recall(it.index));
                 links = latest;
@@ -132,7 +129,7 @@ fn serve(news: &Mailbox<Option<Vec<Link>>>, notices: &Notices, decisions: &Mailb
             let age = looked_at.map_or(Duration::MAX, |it| it.elapsed());
             let is_due = age >= survey::INTERVAL || age >= LOOK_GAP && router.wants_a_look();
             let must_read = notices.take() || is_due;
-            router.review(began.elapsed(), &links, must_read, |decision| {
+            router.review(&links, must_read, |decision| {
                 if told.replace(decision.clone()).as_ref() != Some(&decision) {
                     decisions.put(decision);
                 }

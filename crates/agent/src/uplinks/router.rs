@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::time::Duration;
 
 use super::Decision;
 use super::choice::{Choice, Link, choose};
 use super::keeper::Keeper;
-use super::withdrawals::Withdrawals;
 use crate::linux::routes::{self, Table};
 use crate::log;
 
@@ -16,10 +14,7 @@ pub struct Router {
     table: Table,
     /// The last, and the links that it was made for. It holds until they or the routes change.
     choice: Option<(Choice, Vec<Link>)>,
-    withdrawals: Withdrawals,
     keeper: Option<Keeper>,
-    /// The ports that it has put in the state `testing`.
-    testing: BTreeSet<u32>,
     /// The ports that the log says are out.
     avoided: BTreeSet<u32>,
     complaint: Option<String>,
@@ -42,13 +37,7 @@ impl Router {
     }
 
     /// Makes the kernel's routing what `links` call for. That undoes an earlier agent's detours too.
-    pub fn review(
-        &mut self,
-        now: Duration,
-        links: &[Link],
-        must_read: bool,
-        tell: impl FnOnce(Decision),
-    ) {
+    pub fn review(&mut self, links: &[Link], must_read: bool, tell: impl FnOnce(Decision)) {
         let progress = || self.keeper.iter_mut().for_each(Keeper::renew);
         let read = if must_read { self.table.read(progress) } else { Ok(()) };
         if read.is_err() {
@@ -57,13 +46,12 @@ impl Router {
         }
         let last = self.choice.take().filter(|(_, old)| !must_read && old == links);
         let mut choice = last.map_or_else(|| choose(links, self.table.learnt()), |it| it.0);
-        self.withdrawals.review(now, links, self.table.learnt());
         let is_faulty =
             |port: &&u32| links.iter().any(|it| it.index == **port && it.loss_ppm.is_some());
         choice.avoided.extend(self.avoided.iter().filter(is_faulty));
         // The neighbours' detours are as urgent as this router's, so they are told first.
         tell(Decision { avoided: choice.avoided.clone(), warnings: choice.warnings.clone() });
-        let error = read.and(self.apply(links, &choice)).err().map(|it| it.to_string());
+        let error = read.and(self.apply(&choice)).err().map(|it| it.to_string());
         if let Some(error) = error.as_ref().filter(|_| error != self.complaint) {
             log(format_args!("faulty uplinks cannot be taken out of routing: {error}"));
         }
@@ -79,16 +67,11 @@ impl Router {
     }
 
     /// Nothing is changed without a keeper. After a failure, the last one undoes everything.
-    fn apply(&mut self, links: &[Link], choice: &Choice) -> io::Result<()> {
-        let out = &self.withdrawals.out;
-        let names = Vec::from_iter(out.iter().copied().map(name_of));
-        let is_needed = !choice.detours.is_empty() || !out.is_empty();
-        let mut old = self.keeper.take_if(|it| !is_needed || !it.still_serves(&names));
+    fn apply(&mut self, choice: &Choice) -> io::Result<()> {
+        let is_needed = !choice.detours.is_empty();
+        let mut old = self.keeper.take_if(|it| !is_needed || !it.still_serves());
         if is_needed && self.keeper.is_none() {
-            self.keeper = Some(Keeper::start(names)?);
-        }
-        for port in self.testing.extract_if(.., |it| !out.contains(it)) {
-            recall(port);
+            self.keeper = Some(Keeper::start()?);
         }
         // The new one answers for the detours from here on, however long they take.
         old.take_if(|_| is_needed).into_iter().for_each(Keeper::dismiss);
@@ -98,15 +81,6 @@ impl Router {
             .set_detours(&choice.detours, progress)
             .inspect_err(|_| self.keeper = None)?;
         old.into_iter().for_each(Keeper::dismiss);
-        // A change of carrier ends the state, and so does a keeper.
-        for link in links.iter().filter(|it| out.contains(&it.index)) {
-            if !link.is_testing || !self.testing.contains(&link.index) {
-                routes::set_testing(link.index, true)?;
-            }
-            if self.testing.insert(link.index) {
-                say(link.index, "hidden from the routing daemon, as no agent answers there");
-            }
-        }
         refusal.map_or(Ok(()), Err)
     }
 }
@@ -121,7 +95,7 @@ fn say(port: u32, words: &str) {
 
 /// Ends a port's state of `testing`.
 pub fn recall(port: u32) {
-    match routes::set_testing(port, false) {
+    match routes::end_testing(port) {
         Ok(()) => say(port, "put back before the routing daemon"),
         Err(error) => say(port, &format!("cannot be put back before the routing daemon: {error}")),
     }

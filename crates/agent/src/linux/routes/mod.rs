@@ -142,12 +142,10 @@ impl Table {
     }
 }
 
-/// Puts a port in RFC 2863's state of `testing`, or back to `up`. It carries frames in both. A port
-/// with no carrier stays as it is.
-pub fn set_testing(index: u32, is_testing: bool) -> io::Result<()> {
+/// Takes a port from RFC 2863's state of `testing` to `up`. A port with no carrier stays as it is.
+pub fn end_testing(index: u32) -> io::Result<()> {
     let mut link = [0, index, 0, 0].map(u32::to_ne_bytes).concat();
-    let state = if is_testing { libc::IF_OPER_TESTING } else { libc::IF_OPER_UP };
-    format::put(&mut link, libc::IFLA_OPERSTATE, &[state as u8]);
+    format::put(&mut link, libc::IFLA_OPERSTATE, &[libc::IF_OPER_UP as u8]);
     let mut refusals = socket::change(libc::RTM_SETLINK, 0, std::iter::once(link))?;
     refusals.pop().map_or(Ok(()), |(_, error)| Err(error))
 }

@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
-use std::time::Duration;
 
 use fastrand::Rng;
 
 use crate::linux::routes::{Destination, Detours, Route};
 use crate::uplinks::choice::{Link, choose};
 use crate::uplinks::warnings::Warnings;
-use crate::uplinks::withdrawals::Withdrawals;
 
 /// Each router's ports for each destination. A port has the number of its cable.
 pub type Tables = Vec<BTreeMap<Destination, Vec<u32>>>;
@@ -22,7 +20,6 @@ pub struct Cable {
 
 #[derive(Default)]
 pub struct Agent {
-    withdrawals: Withdrawals,
     detours: Detours,
     warnings: Warnings,
     /// For each port, what it has heard, and its own next page.
@@ -42,10 +39,8 @@ pub struct Fabric {
     pub routers: Vec<Router>,
     pub leaves: usize,
     pub cables: Vec<Cable>,
-    /// The daemons' routes, and those that they would have with no agents.
+    /// The daemons' routes, which agents do not change.
     pub tables: Tables,
-    pub alone: Tables,
-    pub now: Duration,
 }
 
 pub fn prefix(group: u8, number: usize, length: u8) -> Destination {
@@ -113,48 +108,33 @@ impl Fabric {
         (0..).zip(&self.cables).filter(move |(_, it)| it.ends.contains(&router))
     }
 
-    /// The ports that agents have hidden from the daemons.
-    pub fn hidden(&self) -> BTreeSet<u32> {
-        let agents = self.routers.iter().flat_map(|it| &it.agent);
-        agents.flat_map(|it| it.withdrawals.out.iter().copied()).collect()
-    }
-
     pub fn converge(&mut self) {
-        let hidden = self.hidden();
-        self.alone = self.routes(&BTreeSet::new());
-        self.tables = if hidden.is_empty() { self.alone.clone() } else { self.routes(&hidden) };
+        self.tables = self.routes();
     }
 
     /// The shortest paths, of which none is taken by a router whose system is already on it.
-    fn routes(&self, hidden: &BTreeSet<u32>) -> Tables {
+    fn routes(&self) -> Tables {
         let mut owners = BTreeMap::<Destination, BTreeSet<usize>>::new();
         for (number, router) in self.routers.iter().enumerate() {
             router.prefixes.iter().for_each(|it| _ = owners.entry(*it).or_default().insert(number));
         }
         let (mut tables, mut known) = (vec![BTreeMap::new(); self.routers.len()], BTreeMap::new());
         for (to, owners) in &owners {
-            for (router, ports) in
-                known.entry(owners).or_insert_with(|| self.spread(owners, hidden))
-            {
+            for (router, ports) in known.entry(owners).or_insert_with(|| self.spread(owners)) {
                 tables[*router].insert(*to, ports.clone());
             }
         }
         tables
     }
 
-    fn spread(
-        &self,
-        owners: &BTreeSet<usize>,
-        hidden: &BTreeSet<u32>,
-    ) -> BTreeMap<usize, Vec<u32>> {
+    fn spread(&self, owners: &BTreeSet<usize>) -> BTreeMap<usize, Vec<u32>> {
         let system = |router: usize| self.routers[router].system;
         let mut latest = BTreeMap::from_iter(owners.iter().map(|&it| (it, vec![system(it)])));
         let mut all = BTreeMap::<usize, Vec<u32>>::new();
         while !latest.is_empty() {
             let mut next = BTreeMap::new();
             for (&from, path) in &latest {
-                for (port, _) in self.ports(from).filter(|it| it.1.is_in && !hidden.contains(&it.0))
-                {
+                for (port, _) in self.ports(from).filter(|it| it.1.is_in) {
                     let to = self.far_end(from, port);
                     let is_new = next.contains_key(&to) || !all.contains_key(&to);
                     if is_new && !owners.contains(&to) && !path.contains(&system(to)) {
@@ -170,27 +150,22 @@ impl Fabric {
     }
 
     /// One review by one agent, and one query on each of its ports, of which `is_lost` drops some.
-    pub fn run(&mut self, router: usize, may_hide: bool, mut is_lost: impl FnMut() -> bool) {
+    pub fn run(&mut self, router: usize, mut is_lost: impl FnMut() -> bool) {
         let Some(mut agent) = self.routers[router].agent.take() else { return };
         let links = Vec::from_iter(self.ports(router).map(|(index, cable)| {
             let is_alone = self.routers[self.far_end(router, index)].agent.is_none();
             let heard = agent.heard.get(&index).filter(|_| cable.is_in);
             Link {
                 index,
-                has_carrier: cable.is_in,
                 is_testing: false,
                 loss_ppm: if cable.is_in { cable.loss_ppm } else { Some(1_000_000) },
-                is_alone,
                 neighbour: (!is_alone).then_some(self.far_end(router, index) as u32),
                 warnings: heard.cloned().unwrap_or_default(),
             }
         }));
         let routes = self.tables[router].iter();
         let routes = routes.map(|(&destination, ports)| Route { destination, ports });
-        let choice = choose(&links, routes.clone());
-        if may_hide {
-            agent.withdrawals.review(self.now, &links, routes);
-        }
+        let choice = choose(&links, routes);
         (agent.detours, agent.warnings) = (choice.detours, choice.warnings);
         for link in links {
             let page = agent.warnings.page(agent.next_pages.entry(link.index).or_default());
@@ -202,20 +177,14 @@ impl Fabric {
         self.routers[router].agent = Some(agent);
     }
 
-    /// All agents review at the same moment, the daemons follow, and the detours follow those.
-    pub fn step(&mut self, span: Duration) {
-        let hidden = self.hidden();
-        self.now += span;
-        (0..self.routers.len()).for_each(|it| self.run(it, true, || false));
-        if self.hidden() != hidden {
-            self.converge();
-            (0..self.routers.len()).for_each(|it| self.run(it, false, || false));
-        }
+    /// Every agent reviews once.
+    pub fn step(&mut self) {
+        (0..self.routers.len()).for_each(|it| self.run(it, || false));
     }
 
     pub fn is_untouched(&self) -> bool {
         let is_idle = |it: &Agent| it.detours.is_empty() && it.warnings.is_empty();
-        self.routers.iter().flat_map(|it| &it.agent).all(is_idle) && self.hidden().is_empty()
+        self.routers.iter().flat_map(|it| &it.agent).all(is_idle)
     }
 
     /// The ports by which a router's kernel sends.
@@ -246,7 +215,7 @@ impl Fabric {
     pub fn journeys(&self) -> impl Iterator<Item = (usize, Destination)> {
         let all = self.routers[..self.leaves].iter().flat_map(|it| &it.prefixes);
         let pairs = (0..self.leaves).flat_map(move |from| all.clone().map(move |to| (from, *to)));
-        pairs.filter(|(from, to)| self.alone[*from].contains_key(to))
+        pairs.filter(|(from, to)| self.tables[*from].contains_key(to))
     }
 
     pub fn parted(&self) -> Option<(usize, Destination)> {

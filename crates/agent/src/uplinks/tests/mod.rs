@@ -3,20 +3,16 @@
 mod fabric;
 mod rules;
 
-use std::time::Duration;
-
 use fastrand::Rng;
 
 use self::fabric::{Agent, Fabric, prefix};
-use super::withdrawals::{SETTLING, TERM};
 
 const GRAY: Option<u32> = Some(5000);
 const DEAD: Option<u32> = Some(1_000_000);
-const MOMENT: Duration = Duration::from_millis(250);
 
 fn settle(fabric: &mut Fabric) {
     fabric.converge();
-    (0..24).for_each(|_| fabric.step(MOMENT));
+    (0..24).for_each(|_| fabric.step());
 }
 
 fn strike(fabric: &mut Fabric, random: &mut Rng) {
@@ -45,19 +41,19 @@ fn strike(fabric: &mut Fabric, random: &mut Rng) {
 
 /// Not for one review, whichever agents are late and whichever warnings are lost.
 #[test]
-fn with_an_agent_on_every_router_no_leaves_are_ever_parted() {
-    for seed in 0..150 {
+fn no_leaves_are_ever_parted_whichever_routers_have_agents() {
+    for seed in 0..300 {
         let mut random = Rng::with_seed(seed);
-        let mut fabric = Fabric::draw(&mut random);
+        let mut fabric =
+            if seed < 150 { Fabric::draw(&mut random) } else { without_some_agents(&mut random) };
         for _ in 0..20 {
             (0..random.u8(1..4)).for_each(|_| strike(&mut fabric, &mut random));
             // An agent reads its routes as soon as they change.
-            (0..fabric.routers.len()).for_each(|it| fabric.run(it, true, || random.bool()));
+            (0..fabric.routers.len()).for_each(|it| fabric.run(it, || random.bool()));
             for _ in 0..4 {
                 assert_eq!(fabric.parted(), None, "seed {seed}");
-                fabric.run(random.usize(..fabric.routers.len()), true, || random.bool());
+                fabric.run(random.usize(..fabric.routers.len()), || random.bool());
             }
-            assert!(fabric.hidden().is_empty(), "seed {seed}");
         }
         fabric.cables.iter_mut().for_each(|it| (it.is_in, it.loss_ppm) = (true, None));
         settle(&mut fabric);
@@ -118,7 +114,6 @@ fn no_traffic_crosses_a_dead_link_while_the_daemons_know_a_way_without_one() {
 }
 
 fn without_some_agents(random: &mut Rng) -> Fabric {
-    // Nothing is hidden with two spines or parallel cables, so half of the fabrics have neither.
     let wide = Fabric::new(random.usize(1..=2), 4, random.usize(3..=5), 1, random.bool());
     let (mut fabric, kind) =
         (if random.bool() { wide } else { Fabric::draw(random) }, random.u8(..3));
@@ -129,52 +124,6 @@ fn without_some_agents(random: &mut Rng) -> Fabric {
     fabric
 }
 
-#[test]
-fn with_agents_on_only_some_routers_faults_that_begin_together_part_no_leaves() {
-    let mut withdrawals = 0;
-    for seed in 0..120 {
-        let mut random = Rng::with_seed(seed);
-        let mut fabric = without_some_agents(&mut random);
-        fabric.converge();
-        for _ in 0..3 {
-            let share = random.f32() / 2.0;
-            fabric
-                .cables
-                .iter_mut()
-                .filter(|_| random.f32() < share)
-                .for_each(|it| it.loss_ppm = GRAY);
-            for _ in 0..3 {
-                fabric.step(SETTLING / 2);
-                assert_eq!(fabric.parted(), None, "seed {seed}");
-                withdrawals += fabric.hidden().len();
-            }
-        }
-    }
-    assert!(withdrawals > 120, "{withdrawals}");
-}
-
-#[test]
-fn with_agents_on_only_some_routers_a_recall_never_waits() {
-    for seed in 0..120 {
-        let mut random = Rng::with_seed(seed);
-        let mut fabric = without_some_agents(&mut random);
-        for _ in 0..4 {
-            let cable = random.usize(..fabric.cables.len());
-            fabric.cables[cable].loss_ppm = GRAY;
-        }
-        settle(&mut fabric);
-        for _ in 0..12 {
-            let cable = random.usize(..fabric.cables.len());
-            fabric.cables[cable].is_in = false;
-            fabric.converge();
-            // One review for each tier.
-            (0..2).for_each(|_| fabric.step(Duration::ZERO));
-            assert_eq!(fabric.parted(), None, "seed {seed}");
-            fabric.step(SETTLING);
-        }
-    }
-}
-
 /// Leaf 1 starts with a cable to one spine only, while leaf 0's cable to that spine is gray.
 fn a_leaf_starts_behind_a_gray_link(has_spine_an_agent: bool) -> Fabric {
     let mut fabric = Fabric::new(1, 4, 3, 1, false);
@@ -183,31 +132,16 @@ fn a_leaf_starts_behind_a_gray_link(has_spine_an_agent: bool) -> Fabric {
     fabric.cables[0].loss_ppm = GRAY;
     settle(&mut fabric);
     assert!(!fabric.cables_used(0, prefix(10, 2, 24)).unwrap().contains(&0));
-    assert!(!fabric.cables_used(2, prefix(10, 0, 24)).unwrap().contains(&0));
+    assert_eq!(fabric.cables_used(2, prefix(10, 0, 24)).unwrap().contains(&0), !has_spine_an_agent);
     fabric.cables[1].is_in = true;
     fabric.converge();
-    fabric.step(MOMENT);
+    fabric.step();
     fabric
 }
 
 #[test]
 fn a_leaf_that_starts_behind_a_gray_link_is_reached_at_once() {
-    assert_eq!(a_leaf_starts_behind_a_gray_link(true).parted(), None);
-}
-
-#[test]
-fn behind_a_spine_with_no_agent_it_is_reached_after_one_term_and_for_good() {
-    let mut fabric = a_leaf_starts_behind_a_gray_link(false);
-    fabric.step(TERM);
-    for _ in 0..50 {
-        assert_eq!(fabric.parted(), None);
-        fabric.step(SETTLING);
+    for has_spine_an_agent in [true, false] {
+        assert_eq!(a_leaf_starts_behind_a_gray_link(has_spine_an_agent).parted(), None);
     }
-}
-
-/// KB25.
-#[test]
-#[should_panic(expected = "parted")]
-fn known_issue_behind_a_spine_with_no_agent_it_is_not_reached_at_once() {
-    assert_eq!(a_leaf_starts_behind_a_gray_link(false).parted(), None, "parted");
 }

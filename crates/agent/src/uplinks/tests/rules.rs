@@ -4,7 +4,7 @@ use fastrand::Rng;
 use graywire_wire::{Direction, Key, LinkFault, Symptom};
 
 use super::fabric::{Fabric, prefix};
-use super::{DEAD, GRAY, MOMENT, settle};
+use super::{DEAD, GRAY, settle};
 use crate::linux::routes::Route;
 use crate::message::MAX_BYTES;
 use crate::uplinks::choice::{Harm, Link, choose};
@@ -51,7 +51,7 @@ fn a_hosts_flaps_put_no_traffic_on_a_gray_uplink() {
             fabric.routers[2].prefixes.pop();
             fabric.converge();
             for _ in 0..80 {
-                fabric.step(MOMENT);
+                fabric.step();
                 assert!(!fabric.next_hops(0, prefix(10, 1, 24)).contains(&0));
                 let incoming = fabric.cables_used(1, prefix(10, 0, 24)).unwrap();
                 assert!(!has_spine_an_agent || !incoming.contains(&0));
