@@ -44,6 +44,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
 - [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md). Open. Its fix caused wrong bits, and was undone.
+- [TR12: The manual's retry cannot replace rank 0](TR12-the-manuals-retry-cannot-replace-rank-0.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
 - [VF4: A crash inside `with` passes for an orderly end](VF4-a-crash-inside-with-passes-for-a-close.md).
@@ -68,12 +69,13 @@ how it was fixed, which test shows it and what the fix cost.
 - [BU58: Frames for an earlier predecessor count as forged](BU58-frames-of-earlier-predecessors.md). Partly mended. A frame that is five restarts old still counts as forged.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
-- [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+- [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process or one that has a `GRAYWIRE_ATTEMPT`. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
+- [KB4: A fork or a failed call gives a bucket other pages than a device has registered](KB4-a-registered-bucket-gets-other-pages.md).
 - [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
 - [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
 - [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
@@ -85,6 +87,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
+- [NO2: `scancel` leaves the snapshots in memory](NO2-scancel-leaves-the-snapshots-in-memory.md).
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. A few kinds of container are neither seen nor suspected.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md). Partly mended. Such a cable is not called free, unless the job is another user's and is stopped.
@@ -101,7 +104,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and some of two servers in direct mode.
 - [RB3: A lower step is taken for lost state](RB3-a-lower-step-is-taken-for-lost-state.md).
-- [RB13: A shrink loses the last holders' steps unsaid](RB13-a-shrink-loses-the-last-holders-steps.md).
 - [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
 - [RD3 and SE5: A Python rank that has raised flushes until the deadline](RD3-a-crashed-rank-flushes-until-the-deadline.md).
 - [RD4, SE1 and SE3: An uncaught exception passes for a close in good order](RD4-an-exception-passes-for-a-close.md).
@@ -114,6 +116,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
+- [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md). Partly mended. Sources that are read through a `zip` or a list are not found, and are refused only if they change a step that had ended.
+- [TR3: A spare keeps a finished run's snapshot, and the next run resumes it](TR3-a-spare-keeps-a-finished-runs-snapshot.md). Partly mended. A job none of whose hosts has heard of the run's end still resumes it.
+- [TR8: A step that logs `$HOSTNAME` ends a named run at its first lost host](TR8-a-logged-host-name-ends-a-named-run.md). Partly mended. A step that reads a copy of the count of restarts still has a named run refused, and sends any other back to `start`.
+- [TR10: A replay saves over a later checkpoint](TR10-a-replay-saves-over-a-later-checkpoint.md). Partly mended. The replay after a fault can still do so, if the fault came within two steps of a save.
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -155,7 +161,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [KN5 and BU2: A second set of processes commits a step again, if the store has lost the first](KN5-a-second-set-of-processes.md).
 - [KN6: A step commits twice after a false `GRAYWIRE_PREDECESSORS_STOPPED`](KN6-a-false-word-that-predecessors-have-stopped.md).
 - [KN7: `retry_in_place` believes its caller](KN7-retry-in-place-believes-its-caller.md).
-- [KN8, BU4: A resync believes its callers](KN8-a-resync-believes-its-callers.md).
+- [KN8, BU4: A resync believes its callers](KN8-a-resync-believes-its-callers.md). Impossible. That is so for false steps. The form with no step is mended.
 - [KN12: With more launchers than the command counts, nothing promises one leader](KN12-more-launchers-than-counted.md).
 - [KN13: `recover`'s count of commits can be too low](KN13-the-count-of-commits-can-be-too-low.md).
 - [KN16: A shrunk job's steps end with its members](KN16-a-shrunk-jobs-steps-end-with-it.md).
@@ -168,15 +174,14 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
 - [CK3: A rank that is fenced until a resync stops its other communicators, even with `retry_in_place`](CK3-a-lost-place-stops-other-communicators.md). By design. The manual did not say so, and the simulator's judge did not know.
-- [CK11: A caller that ignores what `acknowledge` says has different steps summed](CK11-an-acknowledged-commit-is-taken-for-a-failure.md). By design. It gives a wrong answer, and `7b8df9d9` does the same.
 - [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md). By design, for a step that had not ended. Any other is refused.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
+- [NB3: A sparse tensor's duplicate entries are added in its own type](NB3-a-sparse-tensors-duplicates-are-added-in-its-type.md). By design. Gloo does the same.
 - [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md). By design. A printed step must be in `ignore`.
 - [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md). By design, for a step that had not ended. Any other is refused.
 - [TD5: A logged rate costs the snapshot](TD5-a-logged-rate-costs-the-snapshot.md). By design. The step must be in `ignore`.
 - [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md). By design, for a step that had not ended. Any other is refused.
 - [TG5: A stream's local generator is lost](TG5-a-streams-local-generator-is-lost.md). By design, for a step that had not ended. Any other is refused.
-- [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md). By design, for a step that had not ended. Any other is refused.
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
 
@@ -199,6 +204,11 @@ how it was fixed, which test shows it and what the fix cost.
 - [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).
 - [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
 - [BK6: A replacement cuts its digest otherwise, and the next recovery is refused](BK6-a-replacement-cuts-its-digest-otherwise.md).
+- [BR1: Another user's idle sockets make `status` kill a rank](BR1-another-user-uses-up-a-ranks-descriptors.md).
+- [BR10: An emptied store puts a sweep out of step](BR10-an-emptied-store-puts-a-sweep-out-of-step.md).
+- [BR11: An emptied store keeps a wrapper's replacement out for good](BR11-an-emptied-store-keeps-a-wrappers-replacement-out.md).
+- [BR12: A standalone launcher's store listens on every address](BR12-a-standalone-launcher-listens-everywhere.md).
+- [BR14: An emptied store sends a replacement to the program's first job](BR14-an-emptied-store-sends-a-replacement-to-the-first-job.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).
@@ -236,6 +246,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
 - [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md).
+- [CK11, HR3: A caller that ignores what `acknowledge` says has different steps summed](CK11-an-acknowledged-commit-is-taken-for-a-failure.md).
 - [CM1: A job that is paused in its commit destroys a later job's save](CM1-a-paused-commit-destroys-a-later-save.md).
 - [CM2: Two saves at once with one `Writer` leave a folder that cannot be loaded](CM2-two-saves-with-one-writer-are-mixed.md).
 - [CM3: A backup that is copied over the folder is passed over for a later save in memory](CM3-a-restored-backup-is-passed-over.md).
@@ -258,6 +269,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [CN14: A dual-stack NIC that starts without IPv4 is never used](CN14-a-dual-stack-nic-is-never-taken-back.md).
 - [CN15: A success in one subgroup erases another's error](CN15-an-overlapping-success-erases-the-error.md).
 - [CN16: The plugin's new address is lost with a NIC that has just died](CN16-a-move-needs-another-nic.md).
+- [DP1: A rank that closes with a reduce-scatter open is summed as zeros](DP1-a-freed-bucket-is-summed-as-zeros.md).
+- [DP2: After a fork, a call on a large bucket ends long after its deadline](DP2-a-call-after-a-fork-outlasts-its-deadline.md).
+- [DP3: A bucket that has been through a fork keeps its pages after it is freed](DP3-a-bucket-freed-after-a-fork-is-kept.md).
 - [E2: With GPUDirect, a short message crashes the receiver on mlx5](E2-mlx5-copies-a-short-message-to-a-gpu.md). Mended, by the specification. It has not been run on hardware.
 - [E3, PR3: What a script saves after its last line, or leaves open, is lost](E3-a-checkpoint-after-the-last-line-is-lost.md).
 - [E4: A script's `__file__` is relative](E4-file-is-relative.md).
@@ -273,6 +287,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
 - [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
 - [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
+- [FL1: A send that needs a step raises `StepFailed` if a peer has begun to recover](FL1-a-send-that-needs-a-step-fails-otherwise.md).
 - [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md).
 - [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
 - [G4: `drain` and `status --all` miss a job that shares a key](G4-drain-misses-a-job-with-the-same-key.md).
@@ -310,6 +325,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
 - [HD1: Two ranks whose probers stalled handed their duties back and forth without end](HD1-two-stalled-ranks-trade-duties-without-end.md).
 - [HD2: In a large job, false alarms and stalls blinded the hosts for seconds](HD2-false-alarms-and-stalls-blind-hosts.md). Mended. Such hosts still take over 200 ms ([A9](A9-hosts-alone-are-late.md)).
+- [HR2: The printed recovery keeps half a copy of the state](HR2-the-printed-recovery-keeps-half-a-copy.md).
+- [HR5: A replaced minority commits in its subgroup beside its successors](HR5-a-replaced-minority-commits-beside-its-successors.md).
+- [HR6: One kill in a long step mixes two trials](HR6-one-kill-in-a-long-step-mixes-two-trials.md).
 - [I2: When the first server stops receiving, the healthy ranks are told that a healthy server failed](I2-deaf-first-server-has-a-healthy-one-blamed.md). Mended. The deaf server's own ranks may still be given another cause, as in [X1405](X1405-two-causes-for-one-failure.md).
 - [I3, BU15, VB5: Survivors that wait in a subgroup keep a replacement out](I3-subgroup-loop-stands-for-a-join-timeout.md).
 - [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
@@ -350,6 +368,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
+- [KB1: A second kill, or a slow store, puts a sweep out of step](KB1-a-second-kill-puts-a-sweep-out-of-step.md).
+- [KB6: A save on SIGTERM was kept only by the launchers' notes](KB6-a-save-on-sigterm-was-kept-only-by-the-launchers-notes.md).
+- [KB25: A leaf that starts behind an uplink that is out is never learnt](KB25-a-leaf-that-starts-behind-a-hidden-port.md).
 - [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md).
 - [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md).
 - [KN18: Whoever reaches PyTorch's store can join a keyless job](KN18-anyone-joins-a-keyless-job.md).
@@ -398,6 +419,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
 - [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
 - [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
+- [LM3: Under `ulimit -d`, a failed call on a bucket aborts the healthy ranks](LM3-a-failed-call-aborts-under-ulimit-d.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
 - [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
@@ -409,6 +431,22 @@ how it was fixed, which test shows it and what the fix cost.
 - [M9: `ulimit -f` or `-v` stops the engine in mid-call](M9-a-ulimit-breaks-the-engine.md).
 - [M10: Floating-point traps kill the rank](M10-floating-point-traps-kill-the-rank.md).
 - [M11: An `ordered` sum on a ring depends on the MTU](M11-ordered-ring-follows-the-mtu.md).
+- [ML2: A bucket that is refilled after `abandon` is summed with its new values](ML2-a-bucket-refilled-after-abandon-is-summed.md).
+- [ML3: A result lands after `graywire.torch.abandon()` has returned](ML3-a-result-lands-after-abandon.md).
+- [ML4: A message lands in a strided tensor after `recover` has returned](ML4-a-message-lands-after-recover.md).
+- [ML5: A resync returns while the engine is still copying a message](ML5-a-resync-returns-while-a-message-is-copied.md).
+- [ML6: DDP raises on a parameter that has no elements](ML6-ddp-fails-on-an-empty-parameter.md).
+- [ML7: Under `mlockall`, a failed call on a bucket ends late](ML7-under-mlockall-a-failed-call-ends-late.md).
+- [ML8: A first asynchronous call raises `KeyError` if a named tuple is made next](ML8-a-first-call-raises-in-a-named-tuple.md).
+- [MS1: Two drains lose a save if the script first loads another folder](MS1-two-drains-lose-a-second-folders-save.md).
+- [MS3: A named run's restart does not wait for its saves (also KB5)](MS3-a-named-runs-restart-does-not-wait-for-its-saves.md).
+- [MS7: A folder for each step never begins the count of restarts again](MS7-a-folder-for-each-step-runs-out-of-restarts.md).
+- [MS8: A drain beside a blamed host restarts the job for ever](MS8-a-drain-beside-a-blamed-host-restarts-for-ever.md).
+- [MS9: One bad host ends a run that could go on without it](MS9-a-bad-host-ends-a-run-that-could-shrink.md).
+- [MS11: A save waits for a lease for ever](MS11-a-save-waits-for-a-lease-for-ever.md).
+- [MS13: A drain takes the last copies beside a host whose memory was emptied](MS13-a-drain-takes-the-last-copy-beside-an-emptied-host.md).
+- [MS14: Draining the host that breaks ties ends the run](MS14-draining-the-tie-breaker-ends-the-run.md).
+- [MS15: A preloaded Lightning takes every rank for rank 0](MS15-a-preloaded-lightning-takes-every-rank-for-rank-0.md).
 - [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md).
 - [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md).
 - [N3: The plugin fails a peer that is only late to connect](N3-plugin-late-peer.md).
@@ -423,6 +461,19 @@ how it was fixed, which test shows it and what the fix cost.
 - [N12: Messages that a relay has acknowledged are lost when it exits](N12-relay-exit-loses-messages.md).
 - [N13: A third server is not tried across rails, where each rail is a subnet](N13-third-server-across-rails.md). Mended, but for static striping, whose shares stay fixed by design until a verdict.
 - [N14: The plugin needs more ports than it says](N14-plugin-ports-linger.md).
+- [NA1: A regrowth takes two histories for one](NA1-a-regrowth-takes-two-histories-for-one.md).
+- [NA2: Replacements shrink away the only holder of the state, unwarned](NA2-replacements-shrink-away-the-only-holder.md).
+- [NA6: A regrowth with no step is accepted, and sums two steps](NA6-a-regrowth-with-no-step-is-accepted.md).
+- [NA7: `dist.shrink_group` resyncs a replacement that has no state](NA7-shrink-group-resyncs-a-replacement-with-no-state.md).
+- [NA8: A rank that has missed a resync is let through the next with no step](NA8-a-rank-that-missed-a-resync-needs-no-step.md).
+- [NA9: A `recover` that times out lets a skipping loop mix steps](NA9-a-recovery-that-times-out-is-spared-the-step.md).
+- [NB2: A group that is made after `label(step)` has no label](NB2-a-new-group-has-no-label.md).
+- [NB4: After `recover`, an old DDP's backward pass is not summed](NB4-a-backward-pass-after-recover-is-not-summed.md).
+- [NB5: With `ZeroRedundancyOptimizer`, a failed step is applied twice](NB5-zero-takes-a-failed-step-twice.md).
+- [NB6: `recover` raises for ever if FSDP2 roots share a context](NB6-recover-raises-for-fsdp2-roots-that-share-a-context.md).
+- [NB7: A separate job's error stops the main job, if it has the words of an old one](NB7-a-separate-jobs-error-stops-the-main-job.md).
+- [NB8: A reconfigure forgets `set_timeout`](NB8-a-reconfigure-forgets-set-timeout.md).
+- [NB9: `recover` skips an FSDP2 that shards on another backend](NB9-recover-skips-fsdp2-on-another-backend.md).
 - [NC1: The plugin sends its payload by the management network](NC1-the-plugin-takes-the-management-network.md).
 - [NC2: NCCL is shown one device with no place, and plans for that](NC2-nccl-plans-for-one-device.md).
 - [NC3: The plugin notices a killed peer only at the deadline](NC3-a-killed-peer-waits-for-the-deadline.md).
@@ -437,6 +488,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC12: The plugin took back a link that still lost 0.5%](NC12-a-gray-link-is-taken-back.md).
 - [NC13: `qualify` failed sound servers for a gray link's probes, and could wait for ever](NC13-qualify-fails-a-gray-link-for-its-probes.md).
 - [NC14: On a busy machine the plugin named a gray link after up to 45 s](NC14-a-busy-machine-names-a-gray-link-late.md).
+- [NO5: A scheduler kills the watcher, and a finished run is resumed](NO5-a-scheduler-kills-the-watcher.md).
+- [NO6 and NO3: A job that a rank submits inherits that rank's place](NO6-a-submitted-job-inherits-its-submitters-rank.md).
+- [NO7: A drained host leaves before its copies are remade](NO7-a-drained-host-leaves-before-its-copies-are-remade.md).
+- [NO8: A spare with fewer devices ends the run](NO8-a-spare-with-fewer-devices-ends-the-run.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).
@@ -480,11 +535,22 @@ how it was fixed, which test shows it and what the fix cost.
 - [OF9: A host that returns in another place obeys and keeps no drain](OF9-a-host-that-returns-in-another-place-keeps-no-drain.md).
 - [OF10: A replacement that loads its model pages](OF10-a-replacement-that-loads-its-model-pages.md).
 - [OG1, OG3: A sound pin is lifted, and a drained NIC keeps the payload](OG1-a-sound-pin-is-lifted.md). Mended, by undoing their cause.
+- [OP1: Spines cut a gray leaf off](OP1-spines-cut-a-gray-leaf-off.md).
+- [OP2: A restarted agent takes out the last way to a leaf](OP2-a-restarted-agent-cuts-the-last-way.md).
+- [OP3: Any host's cable puts every gray uplink back for 15 s](OP3-a-hosts-cable-puts-a-gray-uplink-back.md).
+- [OP4: Two gray uplinks part two leaves again and again](OP4-crossed-uplinks-part-two-leaves.md).
+- [OP6: An `ordered` run's snapshot from `7b8df9d9` is refused](OP6-an-ordered-runs-old-snapshot-is-refused.md).
+- [OP7: A host's flaps put off the recall by 64 s](OP7-flaps-put-off-the-recall.md).
+- [OP8: One odd route keeps every uplink in](OP8-one-odd-route-keeps-every-uplink-in.md).
+- [OP10: A large routing table takes the agent past its own memory limit](OP10-a-large-table-passes-the-memory-limit.md).
+- [OP11: A key file's comment is taken for the secret](OP11-a-comment-is-taken-for-the-key.md).
 - [PK1: The wheel outgrew its limit](PK1-the-wheel-outgrew-its-limit.md).
 - [PK2: `train` fails on Python 3.13.0](PK2-train-fails-on-python-3-13-0.md).
 - [PK3: A test deletes one of Inductor's options](PK3-a-test-deletes-inductors-option.md).
 - [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Mended. The fault was the test's.
 - [PK5: A test pauses a rank that holds its barrier's lock](PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). Mended. It was a fault of the test alone.
+- [PL8: After a rank's death the second `commit_step` waits 600 s, and raises](PL8-commit-step-waits-for-a-dead-rank.md).
+- [PL12: `commit_step` votes yes when it cannot read a group's error](PL12-commit-step-votes-yes-in-doubt.md).
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
 - [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
@@ -496,6 +562,12 @@ how it was fixed, which test shows it and what the fix cost.
 - [PR10, QA6: A Gloo group stalls every rank after one kill](PR10-a-gloo-group-stalls-the-replacement.md).
 - [PR11, LD20: With `--log-dir /dev/null`, torchrun's restart forgets the snapshots](PR11-torchrun-without-logs-loses-the-snapshots.md).
 - [PR13: Two jobs under one torchrun swap their snapshots](PR13-two-jobs-swap-their-snapshots.md).
+- [PT1: After a DDP has been made, an interrupted all-reduce is counted and not fenced](PT1-after-ddp-an-interrupted-call-is-not-fenced.md).
+- [PT2: A late rank aborts at its exit](PT2-a-late-rank-aborts-at-its-exit.md).
+- [PT3: Subgroups outlive `_reconfigure`, and break `new_group` and `recover`](PT3-subgroups-outlive-a-reconfigure.md).
+- [PT4: FSDP2 gets real memory for complex weights](PT4-fsdp2-gets-real-memory-for-complex-weights.md).
+- [PT5: DDP's `finalize_backward()` fails under `inference_mode`](PT5-finalize-backward-fails-in-inference-mode.md).
+- [PT6: `recover` waits for a separate job's listener, and times out](PT6-recover-waits-for-a-separate-jobs-listener.md).
 - [PY1: A later future's callback overtakes an earlier one's](PY1-a-later-callback-overtakes.md).
 - [PY2: Beside Gloo, a recovery with no step adds up different steps](PY2-recover-with-no-step-beside-gloo.md).
 - [PY3: DDP's hooks in Python outlive a recovery](PY3-ddps-python-hooks-outlive-a-recovery.md).
@@ -559,6 +631,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [RB10: An old future's error is not counted after a shrink or a new default group](RB10-an-old-future-after-a-shrink.md).
 - [RB11: Equal calls are said to differ](RB11-equal-calls-are-said-to-differ.md).
 - [RB12, VB7: Abandoning a call that has just failed is not counted](RB12-abandoning-a-failed-call-is-not-counted.md).
+- [RB13, HR4: A shrink loses the last holders' steps unsaid](RB13-a-shrink-loses-the-last-holders-steps.md).
 - [RB14: A job in between uses up the error](RB14-a-job-in-between-uses-up-the-error.md).
 - [RB15, VB2: `flush` and `close` confirm a refused send](RB15-flush-confirms-a-refused-send.md).
 - [RB16: A side group's ranks recover differently](RB16-side-groups-recover-differently.md).
@@ -701,6 +774,14 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG2: A killed rank's workers never end](TG2-a-killed-ranks-workers-never-end.md).
 - [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
+- [TR1: Two ranks that fail together put a sweep out of step](TR1-two-failed-ranks-put-a-sweep-out-of-step.md).
+- [TR2: With `ordered` sums, DDP is refused at its first fault](TR2-ordered-sums-end-ddp-at-its-first-fault.md).
+- [TR6: A host that is cut off in its 30 s saves over the next job's checkpoint (KB2's first half)](TR6-a-cut-off-host-saves-over-the-next-job.md).
+- [TR9: One kill ends a sweep whose trials are named](TR9-one-kill-ends-a-sweep-of-named-trials.md).
+- [TR11: A returning host gives a sweep's trial the last trial's weights](TR11-a-returning-host-gives-a-trial-the-last-ones-weights.md).
+- [TR13: After `os._exit(0)` under torchrun, a finished run's snapshot is resumed](TR13-os-exit-keeps-a-finished-runs-snapshot.md).
+- [TR14: One read error during a load ends the run for good](TR14-one-read-error-in-a-load-ends-the-run.md).
+- [TR15: A full memory turns off the comparison of replayed steps](TR15-a-full-memory-drops-the-steps-digests.md).
 - [TS1: The test of a full switch times out if the switch shares its core](TS1-a-full-switch-needs-a-core.md). Mended, for root.
 - [TS2: Under a profiler, an interrupted asynchronous call lands after its exception](TS2-a-late-write-under-a-profiler.md). Mended. It came with `b2dca654`, and was never released.
 - [TS3: Ranks crash if an earlier test has started OpenMP in pytest's process](TS3-ranks-forked-after-openmp.md). Mended. It was a fault of the tests alone.
@@ -712,6 +793,14 @@ how it was fixed, which test shows it and what the fix cost.
 - [U7: The plugin in a forked child writes into the child's memory](U7-plugin-in-a-forked-child.md).
 - [U8: Dropping a subgroup forgets a receive that has no deadline](U8-dropped-subgroup-forgets-a-receive.md).
 - [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
+- [UR2: One killed rank erases every save in memory](UR2-one-killed-rank-erases-every-save-in-memory.md).
+- [UR3: PyTorch's backend ignores `GRAYWIRE_STORE_PORT`](UR3-the-backend-ignores-the-stores-port.md).
+- [UR4: Two pods of one machine have both copies of a save](UR4-two-pods-of-one-machine-have-both-copies.md).
+- [UR5: With `datasets` preloaded, a rank gets another rank's rows](UR5-a-preloaded-generator-gives-a-rank-anothers-rows.md).
+- [UR6: Under `graywire.run`, NumPy takes every core in every rank](UR6-numpy-takes-every-core-in-every-rank.md).
+- [UR7: After one failed trial, PyTorch's backend refuses every later one](UR7-a-named-trial-is-refused-after-one-that-failed.md).
+- [UR9: A run that was rolled back comes back, with its NaN](UR9-a-run-that-was-rolled-back-comes-back.md).
+- [UR10: A named run keeps its NaN through a rollback](UR10-a-named-run-keeps-its-nan-through-a-rollback.md).
 - [V1, I1, I6: The documented loop spins for ever after two replacements](V1-the-documented-loop-spins-for-ever.md).
 - [V2: A flush that fails shifts every later message](V2-a-failed-flush-shifts-messages.md).
 - [V3: One rank shrinks the job by an old vote, and the majority is left out (lost job)](V3-one-rank-shrinks-by-an-old-vote.md).
@@ -1027,6 +1116,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [X10501: With one survivor, an earlier copy's buffers count as lost though they are alike](X10501-an-earlier-copys-buffers-count-as-lost.md).
 - [X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent](X10502-an-earlier-copy-keeps-a-later-buffer.md).
 - [X10503: A copy that waits for a later call has a peer's running statistics, however many survive](X10503-a-copy-that-waits-has-a-peers-statistics.md).
+- [XS5: `graywire.run` cannot start under conda's Python](XS5-the-launcher-cannot-start-under-condas-python.md).
+- [XS8: FRR's IPv6 updates put a faulty uplink back](XS8-ipv6-updates-put-a-gray-uplink-back.md).
 - [Y1: A wait times out and its call goes on, so a retry is a step off](Y1-a-wait-times-out-and-its-call-goes-on.md).
 - [Y2: One array in two open calls ends as a mixture](Y2-one-array-in-two-open-calls.md).
 - [Y3: `monitored_barrier` and a mesh's groups wait for 30 minutes](Y3-a-missing-timeout-is-30-minutes.md).
