@@ -12,6 +12,7 @@ import sys
 import types
 from typing import Any, NoReturn
 
+import torch
 from torch.distributed.elastic.utils import macros
 
 from graywire import _lease
@@ -27,6 +28,8 @@ def run(options: argparse.Namespace) -> NoReturn:
     if options.no_python or python != sys.executable:
         _execute(sys.argv if options.no_python else sys.orig_argv)
     preload.reseed()
+    # PyTorch makes its pool anew at the first use after a fork, and aborts if two threads do so.
+    torch.set_num_threads(torch.get_num_threads())
     _unbuffer()
     _lease.report_joins()
     # `runpy`'s public functions put the launcher's module back before threads and exit handlers
