@@ -261,6 +261,12 @@ impl Engine {
             .into_iter()
             .for_each(|(it, known)| it.settle_by(&known));
         let calls = self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)?;
+        for id in self.shrinks.family_of(group).into_iter().filter(|_| !calls.is_empty()) {
+            self.groups
+                .fetch(id, &mut self.effects)
+                .into_iter()
+                .for_each(|it| it.forget_fenced(&calls));
+        }
         self.note_acknowledged(group, &calls);
         Ok(calls)
     }

@@ -87,6 +87,12 @@ impl Shrinks {
         self.origins.get(&group).copied().unwrap_or(group)
     }
 
+    /// The communicators that have the same origin, if that has ever been shrunk.
+    pub fn family_of(&self, group: GroupId) -> Vec<GroupId> {
+        let origin = self.origin_of(group);
+        self.origins.iter().filter(|it| *it.1 == origin).map(|it| *it.0).collect()
+    }
+
     pub fn next_wake(&self) -> Time {
         let wake = |it: &Shrink| {
             it.child.as_ref().map_or(it.called_at + it.deadline, |it| it.1.next_wake())

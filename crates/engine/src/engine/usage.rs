@@ -366,7 +366,7 @@ impl Engine {
             self.groups
                 .get_mut(id)
                 .into_iter()
-                .for_each(|it| it.leave_if_adrift(&mut self.effects));
+                .for_each(|it| it.leave_to_begin_anew(&mut self.effects));
         }
     }
 

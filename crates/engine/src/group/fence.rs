@@ -94,6 +94,16 @@ impl Fence {
         (is_known && !self.needs_resync).then(|| std::mem::take(self).calls())
     }
 
+    /// Drops the calls that the caller has taken from a copy that was [handed down](Self::hand_down).
+    pub fn forget(&mut self, taken: &[FencedCall]) {
+        let is_taken = |it: &mut (FencedCall, _)| {
+            taken.binary_search_by_key(&it.0.place, |it| it.place).is_ok()
+        };
+        if self.calls.extract_if(.., is_taken).count() > 0 {
+            self.is_up = self.needs_resync || !self.calls.is_empty();
+        }
+    }
+
     fn insert(&mut self, call: FencedCall, number: Option<u64>) {
         self.is_up = true;
         match self.calls.binary_search_by_key(&call.place, |(it, _)| it.place) {

@@ -83,6 +83,10 @@ impl Group {
         self.fence.acknowledge().ok_or(Error::Fenced { step })
     }
 
+    pub fn forget_fenced(&mut self, taken: &[FencedCall]) {
+        self.fence.forget(taken);
+    }
+
     pub fn fence(&mut self, call: FencedCall) {
         self.fence.add(call);
     }
@@ -234,6 +238,14 @@ impl Group {
         {
             self.quit_adrift(effects);
         }
+    }
+
+    /// The same, and also if its calls are refused for want of a step, since only a join ends that.
+    pub fn leave_to_begin_anew(&mut self, effects: &mut Effects) {
+        if self.must_resync() && self.takes_calls() && !self.participant.has_quit() {
+            self.freeze(FaultReport::Withdrew, effects);
+        }
+        self.leave_if_adrift(effects);
     }
 
     fn may_have_missed_join(&self) -> bool {

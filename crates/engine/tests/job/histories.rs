@@ -3,9 +3,9 @@
 use graywire_engine::*;
 use graywire_wire::Rank;
 
-use crate::counting::{MOMENT, WORLD};
+use crate::counting::{MOMENT, WORLD, add};
 use crate::harness::Job;
-use crate::heard::{ALL, fail, give, replace};
+use crate::heard::{ALL, fail, give, open, replace};
 use crate::shrinks::{assert_sums, shrink};
 
 /// Step 10 has failed on `members`, who have repeated it by themselves.
@@ -98,6 +98,36 @@ fn a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step() {
     assert!(matches!(job.wait(recovery).result, Err(Error::TimedOut(_))));
     job.join(WORLD, &ALL);
     assert!(ALL.iter().all(|&it| job.engine(it).must_resync(WORLD)));
+}
+
+#[test]
+fn a_call_that_was_acknowledged_after_a_shrink_is_not_listed_again_after_a_regrowth() {
+    let mut job = Job::retrying_in_place(3, 1);
+    assert_sums(&mut job, WORLD, &ALL);
+    let call = FencedCall { place: 0, step: 0, committed: Some(true) };
+    job.engine(1).fence(WORLD, call);
+    let pair = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    assert_eq!(job.engine(1).acknowledge(pair), Ok(vec![call]));
+    job.join(WORLD, &ALL);
+    assert_eq!(job.engine(1).acknowledge(WORLD), Ok(vec![]));
+    assert_sums(&mut job, WORLD, &ALL);
+}
+
+#[test]
+fn a_subgroup_that_all_open_again_begins_anew_though_it_had_been_retried() {
+    let mut job = Job::new(3, 1);
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    assert_sums(&mut job, WORLD, &ALL);
+    assert_sums(&mut job, pair, &[0, 1]);
+    for rank in [0, 1] {
+        let late = add(&mut job, rank, pair, 1);
+        job.wait(late).result.unwrap_err();
+    }
+    job.join(pair, &[0, 1]);
+    assert!(job.engine(0).must_resync(pair));
+    assert_eq!(give(&mut job, [1; 3]), ALL.map(|_| Ok(())));
+    open(&mut job, WORLD, &[0, 1]);
+    assert_sums(&mut job, pair, &[0, 1]);
 }
 
 #[test]
