@@ -40,7 +40,10 @@ pub use budget::{Budget, Spending};
 pub use daemon::{Config, run};
 pub use linux::colours::MAX_PORTS;
 #[doc(hidden)]
-pub use linux::netlink::exercise as exercise_netlink;
+pub fn exercise_netlink(input: &[u8]) {
+    linux::netlink::exercise(input);
+    linux::routes::exercise(input);
+}
 pub use message::{
     Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission,
     Withdrawal, read_key,

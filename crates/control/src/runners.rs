@@ -10,11 +10,13 @@ use crate::Question;
 /// An asker beyond these asks again.
 const MOST_WAITING: usize = 256;
 
+type Reply = Box<dyn FnOnce(&[u8]) + Send>;
+
 /// A question, with its nonce and the way to answer it.
 pub struct Asker {
     pub question: Question,
     pub nonce: u64,
-    pub answer: Box<dyn FnOnce(&[u8]) + Send>,
+    pub answer: Reply,
 }
 
 /// A kind has an entry for as long as its thread runs.

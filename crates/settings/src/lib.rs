@@ -223,7 +223,7 @@ impl Settings {
     /// Reads these variables. It refuses a misspelt name, and rank 0 warns of any other that is unknown.
     pub fn from_variables(variables: &BTreeMap<String, String>) -> Result<Self, Error> {
         let lookup = |name: &str| variables.get(name).cloned();
-        let env = Variables::new(&lookup);
+        let env = Variables::new(&lookup).without(inherited::stale(lookup));
         let settings = Self::read(&env)?;
         // Kubernetes gives each service's address in NAME_PORT.
         let is_service =
@@ -239,7 +239,7 @@ impl Settings {
 
     /// Reads the variables from `lookup`, which lets a caller override or supply some.
     pub fn from_lookup(lookup: impl Fn(&str) -> Option<String>) -> Result<Self, Error> {
-        Self::read(&Variables::new(&lookup))
+        Self::read(&Variables::new(&lookup).without(inherited::stale(&lookup)))
     }
 
     fn read(env: &Variables<'_>) -> Result<Self, Error> {

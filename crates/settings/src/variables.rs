@@ -41,7 +41,12 @@ pub struct Variables<'a> {
 impl<'a> Variables<'a> {
     pub fn new(lookup: &'a dyn Fn(&str) -> Option<String>) -> Self {
         let known = RefCell::new(OTHERS.iter().map(|&name| name.into()).collect());
-        Self { lookup, known, stale: crate::inherited::stale(lookup) }
+        Self { lookup, known, stale: Vec::new() }
+    }
+
+    /// Has the `stale` ones read as unset.
+    pub fn without(self, stale: Vec<&'static str>) -> Self {
+        Self { stale, ..self }
     }
 
     pub fn text(&self, name: &str) -> Option<String> {

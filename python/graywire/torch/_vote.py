@@ -35,7 +35,8 @@ def commit_step(comm: Communicator, step: int, *, ok: bool = True, timeout: floa
     ballot = array.array("B", [bool(ok) and _has_finished(timeout)])
     if isinstance(comm.failure, StepFailed) and not comm._native.resume():
         # A blocking call would wait for a dead rank's replacement. This one fails without it.
-        if not isinstance((join := comm._native.join(comm._native.deadline)).error(), TimedOut):
+        join = comm._native.join(comm._native.deadline)
+        if not isinstance(join.error(), TimedOut):
             join.result()
     try:
         comm.start.all_reduce(ballot, "min", step=step).wait()

@@ -154,6 +154,5 @@ pub(super) fn attribute(all: &[u8], wanted: u16) -> Option<&[u8]> {
 /// For the fuzzer: takes `input` for each of the kernel's answers, in which others choose the interfaces' names.
 pub fn exercise(input: &[u8]) {
     statistics(input, 1);
-    super::routes::exercise(input);
     messages(input).for_each(|(_, body)| drop(interface(body)));
 }

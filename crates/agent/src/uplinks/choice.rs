@@ -8,10 +8,8 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::warnings::{self, Warnings};
+use super::warnings::{self, Harm, Warnings};
 use crate::linux::routes::{Detours, Route};
-
-const ALL_PPM: u32 = 1_000_000;
 
 /// What the agent knows of one port.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,23 +21,6 @@ pub struct Link {
     /// The agent at its other end, and what that has said.
     pub neighbour: Option<u32>,
     pub warnings: Warnings,
-}
-
-/// How much a way loses, in steps of a factor of four, so that like faults are not told apart by chance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Harm(pub u8);
-
-impl Harm {
-    pub const NONE: Self = Self(0);
-    pub const DEAD: Self = Self(u8::MAX);
-
-    pub fn of(loss_ppm: Option<u32>) -> Self {
-        match loss_ppm {
-            None => Self::NONE,
-            Some(ALL_PPM..) => Self::DEAD,
-            Some(ppm) => Self(1 + ppm.max(1).ilog(4) as u8),
-        }
-    }
 }
 
 #[derive(Default)]

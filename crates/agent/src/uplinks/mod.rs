@@ -12,7 +12,6 @@ mod keeper;
 mod router;
 mod warnings;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
@@ -23,6 +22,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
 pub use self::choice::Link;
+pub use self::router::Decision;
 use self::router::Router;
 pub use self::warnings::{Page, Warnings};
 use crate::linux::routes::Notices;
@@ -33,15 +33,6 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a look at the routes before their changes lead to another. It lets a daemon add
 /// again a route that it has just deleted.
 const LOOK_GAP: Duration = Duration::from_millis(20);
-
-/// What this agent has decided.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct Decision {
-    /// The faulty interfaces that are used only where there is no better way.
-    pub avoided: BTreeSet<u32>,
-    /// What its neighbours must be told.
-    pub warnings: Warnings,
-}
 
 /// Passes a thread the latest value only, so that nothing piles up while that thread waits.
 struct Mailbox<T> {

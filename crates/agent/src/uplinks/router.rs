@@ -3,11 +3,20 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use super::Decision;
 use super::choice::{Choice, Link, choose};
 use super::keeper::Keeper;
+use super::warnings::Warnings;
 use crate::linux::routes::{self, Table};
 use crate::log;
+
+/// What this agent has decided.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Decision {
+    /// The faulty interfaces that are used only where there is no better way.
+    pub avoided: BTreeSet<u32>,
+    /// What its neighbours must be told.
+    pub warnings: Warnings,
+}
 
 #[derive(Default)]
 pub struct Router {

@@ -8,12 +8,29 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::choice::Harm;
 use crate::linux::routes::Destination;
 
 const PAGE_ENTRIES: usize = 32;
 /// So 128 neighbours can take 32 MiB. The destinations beyond it go without a warning.
 const MAX_ENTRIES: usize = 1 << 15;
+const ALL_PPM: u32 = 1_000_000;
+
+/// How much a way loses, in steps of a factor of four, so that like faults are not told apart by chance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Harm(pub u8);
+
+impl Harm {
+    pub const NONE: Self = Self(0);
+    pub const DEAD: Self = Self(u8::MAX);
+
+    pub fn of(loss_ppm: Option<u32>) -> Self {
+        match loss_ppm {
+            None => Self::NONE,
+            Some(ALL_PPM..) => Self::DEAD,
+            Some(ppm) => Self(1 + ppm.max(1).ilog(4) as u8),
+        }
+    }
+}
 /// The part of an entry that holds its [`Harm`]. The rest is a hash of its destination.
 const HARM_BITS: u64 = 0xff;
 

@@ -19,6 +19,7 @@ mod standoffs;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use graywire_plan::Layout;
@@ -26,7 +27,6 @@ use graywire_wire::{Rank, Time};
 
 use self::answers::Held;
 use self::ballots::Term;
-use self::forks::Fork;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
 use super::Engine;
@@ -62,7 +62,7 @@ pub(super) struct Views {
     /// Whether the requests that wait must be looked at again.
     has_news: bool,
     has_bar_moved: bool,
-    remnants: Vec<rivals::Remnant>,
+    remnants: Vec<Remnant>,
 }
 
 /// A join of which a caller has been told, and the view that allowed it.
@@ -104,6 +104,26 @@ struct Handover {
     given: Option<u64>,
     /// The step on which all agreed before its first call, if no mismatch had come first.
     unmoved: Option<u64>,
+}
+
+/// How far the caller has gone from the history of those that were [left out](forks).
+#[derive(Default)]
+struct Fork {
+    /// The caller's step in its latest resync.
+    given: u64,
+    /// The fewest members with which it has worked since an error, and the step that it began at.
+    apart: Option<(u32, u64)>,
+    /// The step at which it has met more members since. Until that moves, they may lack its state.
+    met_at: Option<u64>,
+}
+
+/// The old processes that may be together, and unaware of one view's replacements. All other
+/// processes have joined those replacements, and so make no call with their predecessors.
+struct Remnant {
+    /// The incarnations that the view has passed over, by rank.
+    replaced: BTreeMap<Rank, Range<u32>>,
+    /// The same for the ranks that it has left out, which may be replaced later.
+    outside: BTreeMap<Rank, Range<u32>>,
 }
 
 impl Views {

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use super::{DETOUR_METRIC, Destination};
 use crate::linux::netlink::{attribute, attributes, half, word};
 
+/// FRR's routes have 20, and BIRD's 32.
+pub const DETOUR_METRIC: u32 = 19;
 pub const ROUTE_HEADER_BYTES: usize = 12;
 pub const OBJECT_HEADER_BYTES: usize = 8;
 const HOP_HEADER_BYTES: usize = 8;
@@ -29,6 +30,14 @@ const NHA_ENCAP: u16 = 8;
 const RTNH_F_DEAD: u8 = 1;
 const RTNH_F_ONLINK: u8 = 4;
 const RTNH_F_LINKDOWN: u8 = 16;
+
+/// A prefix in a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Destination {
+    pub table: u32,
+    pub address: IpAddr,
+    pub length: u8,
+}
 
 /// The body of each next-hop object's message, by its ID.
 pub type Objects = BTreeMap<u32, Vec<u8>>;

@@ -6,24 +6,13 @@ mod socket;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
-use std::net::IpAddr;
 use std::rc::Rc;
 
-pub use self::format::exercise;
+pub use self::format::{DETOUR_METRIC, Destination, exercise};
 use self::format::{Head, OBJECT_HEADER_BYTES, Objects, Origin, Paths, ROUTE_HEADER_BYTES};
 pub use self::socket::Notices;
 
-/// FRR's routes have 20, and BIRD's 32.
-pub const DETOUR_METRIC: u32 = 19;
 const RTM_GETNEXTHOP: u16 = 106;
-
-/// A prefix in a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Destination {
-    pub table: u32,
-    pub address: IpAddr,
-    pub length: u8,
-}
 
 /// A route that was learnt by BGP, OSPF or IS-IS, and that the kernel uses if it has no detour.
 #[derive(Clone, Copy, Debug)]

@@ -7,7 +7,8 @@ use super::fabric::{Fabric, prefix};
 use super::{DEAD, GRAY, settle};
 use crate::linux::routes::Route;
 use crate::message::MAX_BYTES;
-use crate::uplinks::choice::{Harm, Link, choose};
+use crate::uplinks::choice::{Link, choose};
+use crate::uplinks::warnings::Harm;
 use crate::uplinks::warnings::{Warnings, key};
 use crate::{Address, Message, Query};
 

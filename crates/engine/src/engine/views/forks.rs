@@ -6,16 +6,6 @@
 
 use crate::{Engine, GroupId};
 
-#[derive(Default)]
-pub(super) struct Fork {
-    /// The caller's step in its latest resync.
-    given: u64,
-    /// The fewest members with which it has worked since an error, and the step that it began at.
-    apart: Option<(u32, u64)>,
-    /// The step at which it has met more members since. Until that moves, they may lack its state.
-    met_at: Option<u64>,
-}
-
 impl Engine {
     /// Follows a call that has succeeded.
     pub(in crate::engine) fn note_work(&mut self, id: GroupId) {

@@ -9,16 +9,8 @@ use std::ops::Range;
 
 use graywire_wire::Rank;
 
+use super::Remnant;
 use crate::{Engine, GroupId};
-
-/// The old processes that may be together, and unaware of one view's replacements. All other
-/// processes have joined those replacements, and so make no call with their predecessors.
-pub(super) struct Remnant {
-    /// The incarnations that the view has passed over, by rank.
-    replaced: BTreeMap<Rank, Range<u32>>,
-    /// The same for the ranks that it has left out, which may be replaced later.
-    outside: BTreeMap<Rank, Range<u32>>,
-}
 
 impl Engine {
     /// The ranks of a subgroup that this process cannot join, since their old processes may be going on as it.
