@@ -5,6 +5,7 @@ Memory is only ever asked for such a name, so it cannot supply an older save or 
 """
 
 from graywire.torch.checkpoint._reader import Reader
+from graywire.torch.checkpoint._state import restore, state_of
 from graywire.torch.checkpoint._writer import Kept, Writer, kept
 
-__all__ = ["Kept", "Reader", "Writer", "kept"]
+__all__ = ["Kept", "Reader", "Writer", "kept", "restore", "state_of"]
