@@ -21,6 +21,7 @@ from typing import Any
 from graywire import _last_barrier, _lease
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.folder import Folder, entries, locking
+from graywire.torch._train.headroom import headroom
 
 NAMED, UNNAMED = "graywire-named-", "graywire-run-"
 #: The lineage of all folders of version 1, whose names gave only a rank.
@@ -65,10 +66,11 @@ class Directory:
         """Those of every process, living or not, as :func:`folders_in` gives them."""
         return [it for _, root in self._roots() if root for it in folders_in(root)]
 
-    def room(self) -> int:
-        """The bytes that are free."""
+    def room(self, slack: int = 0) -> int:
+        """The bytes that files may take, if they leave ``slack`` of the file system free."""
         with contextlib.suppress(OSError):
-            return 0 if self.trouble else shutil.disk_usage(self.base).free
+            free = 0 if self.trouble else max(shutil.disk_usage(self.base).free - slack, 0)
+            return int(min(free, headroom(self.base)))
         return 0
 
     def erase(

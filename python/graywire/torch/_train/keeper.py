@@ -17,6 +17,7 @@ from graywire.torch._train import runs
 from graywire.torch._train.agreement import Refused, catch_up, gather
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import is_sound
+from graywire.torch._train.headroom import headroom
 from graywire.torch._train.pieces import Bytes, Stream, name_of, size_of
 from graywire.torch._train.placement import Placement
 from graywire.torch._train.records import PREFIX, Ranks, Record, ranks_by_name
@@ -129,8 +130,11 @@ class Keeper:
 
     def _plan(self, owners: Ranks) -> tuple[Ranks, str]:
         """Chooses the keepers. Returns the holders, and which host lacks room for two snapshots."""
-        holders, room = self._take_stock()
+        holders, room, memory = self._take_stock()
         ideal = self.placement.keepers(owners, holders, dict.fromkeys(room, math.inf))
+        have = {it: ranks + holders.get(it, []) for it, ranks in owners.items()}
+        for server, size in self.placement.in_transit(have, ideal).items():
+            room[server] = int(min(room[server], max(memory[server] - size, 0)))
         needs, new, used = Counter[int](), Counter[int](), Counter[int]()
         for name, ranks in ideal.items():
             for rank in ranks:
@@ -145,19 +149,16 @@ class Keeper:
             if needs[server] > (has := room[server] + used[server]):
                 return holders, (
                     f"snapshots do not fit: rank {rank}'s host needs {needs[server] / 1e6:.1f} MB for "
-                    f"them, and has {has / 1e6:.1f} MB. Enlarge its `memory`, or pass another"
+                    f"them, and has {has / 1e6:.1f} MB. Enlarge its `memory`, or pass another, "
+                    "or raise the job's limit on memory"
                 )
         return holders, ""
 
-    def _take_stock(self) -> tuple[Ranks, dict[int, int]]:
-        """Who holds each file, and how many more bytes each server can take."""
-        rows = gather((self.folder.holdings(), self.directory.room(), self.folder.spent_bytes()))
-        free: dict[int, int] = {}
-        spent = Counter[int]()
-        for server, (_, its_free, its_spent) in zip(self.servers, rows, strict=True):
-            free[server] = min(its_free, free.get(server, its_free))
-            spent[server] += its_spent
-        return ranks_by_name(it[0] for it in rows), {it: free[it] + spent[it] for it in free}
+    def _take_stock(self) -> tuple[Ranks, dict[int, int], dict[int, float]]:
+        """Who holds each file, and how many more bytes each server can take: in files, and in all."""
+        own = self.directory.room(), headroom(self.directory.base), self.folder.spent_bytes()
+        rows = gather((self.folder.holdings(), own))
+        return ranks_by_name(it[0] for it in rows), *self.placement.pool([it[1] for it in rows])
 
     def _copy(self, name: str, piece: Stream | None, owners: list[int], new: list[int]) -> None:
         """From the living state to the ``new`` keepers."""

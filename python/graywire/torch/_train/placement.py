@@ -46,6 +46,32 @@ class Placement:
             keepers[name] = list(chosen.values())
         return keepers
 
+    def pool(
+        self, rows: Sequence[tuple[int, float, int]]
+    ) -> tuple[dict[int, int], dict[int, float]]:
+        """Each server's room and headroom, from its ranks' and the bytes that they can use again."""
+        room, headroom, spent = dict[int, int](), dict[int, float](), Counter[int]()
+        for server, (its_room, its_headroom, its_spent) in zip(self.servers, rows, strict=True):
+            room[server] = min(its_room, room.get(server, its_room))
+            headroom[server] = min(its_headroom, headroom.get(server, its_headroom))
+            spent[server] += its_spent
+        for server, size in spent.items():
+            room[server] += size
+            headroom[server] += size
+        return room, headroom
+
+    def in_transit(self, have: Ranks, takers: Ranks) -> Counter[int]:
+        """For each server, the memory that messages may take while the pieces go to their takers.
+
+        A send is copied, and so is a message that comes before its receive has been posted.
+        """
+        sizes = Counter[int]()
+        for name, ranks in takers.items():
+            for at, taker in enumerate(set(ranks).difference(have[name])):
+                sizes[self.servers[taker]] += size_of(name)
+                sizes[self.servers[have[name][at % len(have[name])]]] += size_of(name)
+        return sizes
+
     def fewest_copies(self, holders: Iterable[Sequence[int]]) -> int:
         """Of any piece, given the ranks that hold each. Copies on one host count as one."""
         return min([self.copies, *(len({self._places[it] for it in ranks}) for ranks in holders)])

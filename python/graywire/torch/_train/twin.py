@@ -16,6 +16,7 @@ import torch
 from graywire.torch._train import chance
 from graywire.torch._train.agreement import catch_up, gather, gather_late
 from graywire.torch._train.contents import lost
+from graywire.torch._train.headroom import limits
 from graywire.torch._train.packing import local, unpack
 from graywire.torch._train.paths import reach
 from graywire.torch._train.pieces import Stream
@@ -129,7 +130,8 @@ def _fits(session: Session, share_of_a_gpu: float) -> bool:
             sizes[it.device] += local(it).numel() * it.element_size()
         elif isinstance(it, np.ndarray) and not isinstance(it, np.memmap):
             sizes[torch.device("cpu")] += it.nbytes
-    hosts = _SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    hosts = _SHARE * min([machine, *(it.total for it in limits())])
     gpus = {it: torch.cuda.get_device_properties(it) for it in sizes if it.type == "cuda"}
     rooms = {device: share_of_a_gpu * it.total_memory for device, it in gpus.items()}
     return all(size <= rooms.get(device, hosts) for device, size in sizes.items())

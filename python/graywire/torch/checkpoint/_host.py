@@ -93,9 +93,10 @@ class Host:
 
     def room(self) -> int:
         """Loaders' workers and the job's own rings need the same memory, so some is left."""
-        if not (free := self.directory.room()):
-            return 0
-        return max(free - min(shutil.disk_usage(self.directory.base).total // 10, _SLACK), 0)
+        with contextlib.suppress(OSError):
+            size = shutil.disk_usage(self.directory.base).total
+            return self.directory.room(slack=min(size // 10, _SLACK))
+        return 0
 
     def folders(self) -> set[Path]:
         """Those of which any process has left copies on this host."""

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from graywire.torch._train.folder import is_sound, mark, marks, unmark
+from graywire.torch._train.headroom import headroom
 from graywire.torch._train.pieces import Bytes, size_of
 from graywire.torch._train.placement import Placement
 from graywire.torch._train.records import Ranks as Holders
@@ -51,21 +52,18 @@ class Memory:
             for key in (it for it, heir in heirs.items() if heir == ranks.rank):
                 self._own.absorb(self._paths[key])
 
-        def take_stock() -> tuple[list[str], int, int]:
+        def take_stock() -> tuple[list[str], tuple[int, float, int]]:
             if kept is not None or not heirs:
                 self._own.keep(needed)
-            return self._own.holdings(wanted), host.room(), self._own.spent_bytes()
+            held = self._own.holdings(wanted)
+            return held, (host.room(), headroom(host.directory.base), self._own.spent_bytes())
 
         if heirs:
             ranks.gather(inherit)
             ranks.broadcast(confirm)
         rows = ranks.gather(take_stock)
         self.holders = ranks_by_name(it[0] for it in rows)
-        free, spent = dict[int, int](), Counter[int]()
-        for server, (_, its_free, its_spent) in zip(self.servers, rows, strict=True):
-            free[server] = min(its_free, free.get(server, its_free))
-            spent[server] += its_spent
-        self._room = {it: free[it] + spent[it] for it in free}
+        self._room, self._headroom = self.placement.pool([it[1] for it in rows])
 
     def copies(self, names: Iterable[str]) -> int:
         """On how many machines each of the pieces is, at the least, and up to two."""
@@ -79,10 +77,10 @@ class Memory:
 
     def store(self, owners: Holders, own: dict[str, Bytes]) -> None:
         """Copies new pieces from the ranks that have made them, if all of them fit."""
-        keepers = self.placement.keepers(owners, self.holders, self._room)
+        have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
+        keepers = self._keepers(owners, have, Counter())
         # A part of a save would only take the room of the job's other shared memory.
-        if all(keepers.values()):
-            have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
+        if keepers and all(keepers.values()):
             self._spread(have, keepers, {}, own)
         self._own.drop_spent()
         self._recount(owners)
@@ -93,13 +91,40 @@ class Memory:
     def fetch(self, names: Collection[str], takers: Holders) -> dict[str, Bytes]:
         """Makes the lost copies of ``names`` again. Returns this rank's pieces, if they came sound."""
         have = {it: self.holders[it] for it in sorted(names)}
-        keepers = self.placement.keepers(have, have, self._room)
+        keepers = self._keepers(have, have, self._taken(takers)) or have
         # The pages of the save before stay for the next. To free them takes longer than the load.
         came = self._spread(have, keepers, takers, {})
         self._recount(names)
         wanted = (name for name, ranks in takers.items() if self.ranks.rank in ranks)
         found = {it: came[it] if it in came else self._own.read(it) for it in wanted}
         return {name: it for name, it in found.items() if it is not None}
+
+    def can_take(self, takers: Holders) -> bool:
+        """Whether the hosts have the memory to give these pieces to those ranks."""
+        return all(size <= self._headroom[it] for it, size in self._taken(takers).items())
+
+    def _taken(self, takers: Holders) -> Counter[int]:
+        sizes = self.placement.in_transit(self.holders, takers)
+        for name, ranks in takers.items():
+            for rank in set(ranks).difference(self.holders[name]):
+                sizes[self.servers[rank]] += size_of(name)
+        return sizes
+
+    def _keepers(self, owners: Holders, have: Holders, taken: Counter[int]) -> Holders | None:
+        """Nothing, if some host lacks the memory for its copies and the messages that bring them."""
+        room = dict(self._room)
+        # The second try leaves room for the messages of the first.
+        for _ in range(2):
+            keepers = self.placement.keepers(owners, self.holders, room)
+            needs = self.placement.in_transit(have, keepers) + taken
+            for server, size in needs.items():
+                room[server] = int(min(room[server], max(self._headroom[server] - size, 0)))
+            for name, ranks in keepers.items():
+                for rank in set(ranks).difference(self.holders.get(name, ())):
+                    needs[self.servers[rank]] += size_of(name)
+            if all(size <= self._headroom[it] for it, size in needs.items()):
+                return keepers
+        return None
 
     def _look(self) -> tuple[str, str, str, list[str]]:
         """Copies go by keys that are equal only for ranks that see the very same ones."""
