@@ -8,9 +8,14 @@ alone says which save is the folder's, and whoever writes or restores it takes p
 A save begins by making the drafts that it will rename, and by removing all others. So an earlier
 save that has been paused, at whatever point, has nothing left to rename. A lock would keep the
 later one waiting for it.
+
+Data files are removed only on proof that nobody needs them, which is a note with their save's name.
+A save that will never take effect has its draft of ``.metadata`` renamed to ``graywire.SAVE.void``.
+One that is about to be replaced gets a ``graywire.SAVE.old``. Any other may be the user's only copy.
 """
 
 import contextlib
+import errno
 import hashlib
 import io
 import json
@@ -22,6 +27,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from graywire import GraywireError
+from graywire.torch.checkpoint._paths import current
 
 _log = logging.getLogger("graywire")
 
@@ -30,11 +36,19 @@ _VERSION = 2
 #: Each save's files have names of their own, so that the last save stays whole meanwhile.
 _DATA = re.compile(r"__\d+_([0-9a-f]{32})_0\.distcp")
 _DRAFT = re.compile(r"graywire\.([0-9a-f]{32})(?:\.index)?\.tmp")
+_NOTE = re.compile(r"graywire\.([0-9a-f]{32})\.(?:void|old)")
+_UNFINISHED = re.compile(r"graywire\.([0-9a-f]{32})\.(?:tmp|void)")
+_NAMED = re.compile(_DATA.pattern.encode())
+#: What NFS says of a file that another host has removed.
+_GONE = errno.ENOENT, errno.ESTALE
 #: No pickle ends so.
 _STAMP = re.compile(rb"\n[0-9a-f]{32}\Z")
 
 #: For each file of a save, the names of its pieces.
 Files = dict[str, list[str]]
+
+#: The folders of which this process has been told that they have no checkpoint.
+_absent: set[Path] = set()
 
 
 class Contents(NamedTuple):
@@ -64,8 +78,10 @@ class Claim(NamedTuple):
     #: For each of the two files, what will be renamed to it.
     drafts: dict[str, Path]
     before: Contents
-    #: The files of the checkpoint on disk, if they are a `Writer`'s.
-    old: list[Path]
+    #: The notes that go once it has taken effect, and the saves that they name.
+    notes: dict[Path, str]
+    #: Whether the checkpoint on disk is a `Writer`'s, and has all its files.
+    is_whole: bool
 
 
 def folder_of(path: str | os.PathLike[str]) -> Path:
@@ -78,18 +94,48 @@ def prefix(rank: int, save: str) -> str:
     return f"__{rank}_{save}_"
 
 
-def look(folder: Path) -> Contents:
-    metadata = _read(folder / METADATA)
-    while metadata is not None:
-        found = _indexed(folder / INDEX).get(_digest(metadata))
-        # Two saves may have taken effect between the two reads.
-        if found or (again := _read(folder / METADATA)) == metadata:
-            stamp = it[0] if (it := _STAMP.search(metadata[-64:])) else b""
-            return Contents(metadata.removesuffix(stamp), *(found or (None, {})), stamp)
-        metadata = again
-    if (folder / f"__0{METADATA}").exists():
-        raise GraywireError(f"{folder} was saved with use_collectives=False: use PyTorch's reader")
-    return Contents(None, None, {})
+def look(folder: Path, is_to_load: bool = False) -> Contents:
+    """Raises if the folder has what is left of a checkpoint.
+
+    PyTorch's own files count only if it ``is_to_load``, since a save leaves those alone.
+    """
+    metadata, doubts = _read(folder / METADATA), 0
+    while metadata is None:
+        if not (remains := _remains(folder, is_to_load)):
+            return Contents(None, None, {})
+        # A first save may have taken effect since the read, or been made void during the listing.
+        if (metadata := _read(folder / METADATA)) is None and (doubts := doubts + 1) == 2:
+            raise GraywireError(
+                f"{folder} has {remains[0]}, but no {METADATA}. A shell's * leaves out that hidden "
+                "file. Put it back, or remove the folder to begin again"
+            )
+    if not metadata:
+        raise GraywireError(f"{folder / METADATA} is empty. Restore it, or remove the folder")
+    found = _indexed(folder / INDEX).get(_digest(metadata))
+    # Two saves may have taken effect between the two reads.
+    if not found and _read(folder / METADATA) != metadata:
+        return look(folder, is_to_load)
+    stamp = it[0] if (it := _STAMP.search(metadata[-64:])) else b""
+    return Contents(metadata.removesuffix(stamp), *(found or (None, {})), stamp)
+
+
+def exists(folder: Path) -> bool:
+    """For a script that will begin anew if not. It may then not save over what turns up there."""
+    tell(folder, has_checkpoint := look(folder, is_to_load=True).on_disk is not None)
+    return has_checkpoint
+
+
+def tell(folder: Path, has_checkpoint: bool) -> None:
+    """Notes what this process knows of the folder. A link may come to stand at either name."""
+    (_absent.difference_update if has_checkpoint else _absent.update)({folder, current(folder)})
+
+
+def check_expected(folder: Path) -> None:
+    if _absent & {folder, current(folder)} and look(folder).on_disk is not None:
+        raise GraywireError(
+            f"{folder} has a checkpoint, but had none when this job asked. It is not saved over: "
+            "start the job again to load it, or remove it"
+        )
 
 
 def write(path: Path, data: Any, mode: str = "wb") -> None:
@@ -99,31 +145,58 @@ def write(path: Path, data: Any, mode: str = "wb") -> None:
         os.fsync(file.fileno())
 
 
+def put(folder: Path, save: str, files: Mapping[str, Any]) -> None:
+    """Writes one rank's files. They do not stay if the save is void, since its note may be gone."""
+    current(folder).mkdir(parents=True, exist_ok=True)
+    for name, data in files.items():
+        write(folder / name, data)
+    if not has_begun(folder, save):
+        remove(folder / it for it in files)
+        raise _unseen("this rank", _drafts(folder, save)[METADATA])
+
+
+def has_begun(folder: Path, save: str) -> bool:
+    """Whether this is the folder in which that save is under way."""
+    return current(_drafts(folder, save)[METADATA]).exists()
+
+
 def check_files(folder: Path, sizes: Mapping[str, int]) -> None:
+    folder = current(folder)
     for name, size in sizes.items():
-        if not (path := folder / name).is_file() or path.stat().st_size != size:
-            raise GraywireError(
-                f"the first rank does not see {path}: either the hosts do not share that folder, "
-                "or another job has saved to it during this save"
-            )
+        # The server is asked only if need be: a file cannot seem whole before it is.
+        if not (_has_size(folder / name, size) or _has_size(current(folder / name), size)):
+            raise _unseen("the first rank", folder / name)
     sync(folder)
 
 
 def claim(folder: Path, save: str) -> Claim:
     """Also removes the files of saves that have failed, which may have filled the disk."""
-    stem = f"graywire.{save}"
-    drafts = {METADATA: folder / f"{stem}.tmp", INDEX: folder / f"{stem}.index.tmp"}
+    drafts = _drafts(current(folder), save)
     for draft in drafts.values():
         draft.touch()
-    # In this order, each file that is found is of a save that has taken effect or never will.
-    data = _listed(folder, _DATA)
-    for path, its_save in _listed(folder, _DRAFT).items():
-        if its_save != save:
-            path.unlink(missing_ok=True)
-    before = look(folder)
-    named = {it for it in set(data.values()) if it.encode() in (before.on_disk or b"")}
-    remove(path for path, it in data.items() if it not in named)
-    return Claim(folder, save, drafts, before, [path for path, it in data.items() if it in named])
+    # NFS drops its listing of a directory in which it has made a file. So of two saves that begin
+    # together, at least one sees the other's drafts.
+    for other in under_way(folder) - {save}:
+        _drafts(folder, other)[INDEX].unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            _drafts(folder, other)[METADATA].replace(folder / f"graywire.{other}.void")
+    # In this order, a save that has a note and is not the folder's will never be.
+    notes = _listed(folder, _NOTE)
+    try:
+        before = look(folder)
+    except GraywireError:
+        remove(drafts.values())
+        raise
+    _sweep(folder, notes.values(), before)
+    named, there = _named(before.on_disk), {it.name for it in _listed(folder, _DATA)}
+    return Claim(folder, save, drafts, before, notes, bool(named) and named.keys() <= there)
+
+
+def mark_old(claim: Claim, metadata: bytes | None) -> None:
+    """Lets the files that this metadata names be removed, once they are not the folder's."""
+    for save in set(_named(metadata).values()):
+        (note := claim.folder / f"graywire.{save}.old").touch()
+        claim.notes[note] = save
 
 
 def under_way(folder: Path) -> set[str]:
@@ -148,13 +221,15 @@ def commit(claim: Claim, contents: Contents) -> None:
     head = json.dumps({"version": _VERSION, "saves": rows}).encode()
     body = b"".join([head, b"\n", *(it.later or b"" for it in saves)])
     confirm(claim)
+    mark_old(claim, None if contents.later else claim.before.on_disk)
     _replace(claim, INDEX, _digest(body).encode() + b"\n" + body)
     _replace(claim, METADATA, contents.metadata())
-    remove(() if contents.later else claim.old)
+    _sweep(claim.folder, claim.notes.values(), contents)
+    remove(claim.notes)
 
 
 def make(folder: Path) -> None:
-    if not folder.is_dir():
+    if not current(folder).is_dir():
         make(folder.parent)
         folder.mkdir(exist_ok=True)
         sync(folder.parent)
@@ -164,6 +239,53 @@ def remove(paths: Iterable[Path]) -> None:
     for path in paths:
         with contextlib.suppress(OSError):
             path.unlink()
+
+
+def _drafts(folder: Path, save: str) -> dict[str, Path]:
+    return {METADATA: folder / f"graywire.{save}.tmp", INDEX: folder / f"graywire.{save}.index.tmp"}
+
+
+def _has_size(path: Path, size: int) -> bool:
+    return path.is_file() and path.stat().st_size == size
+
+
+def _unseen(who: str, path: Path) -> GraywireError:
+    return GraywireError(
+        f"{who} does not see {path}: either the hosts do not share that folder, "
+        "or another job has saved to it during this save"
+    )
+
+
+def _named(metadata: bytes | None) -> dict[str, str]:
+    """The files of a `Writer`'s that pickled metadata names, and their save."""
+    return {it[0].decode(): it[1].decode() for it in _NAMED.finditer(metadata or b"")}
+
+
+def _sweep(folder: Path, noted: Iterable[str], contents: Contents) -> None:
+    pickles = contents.on_disk or b"", contents.later or b""
+    if saves := {it for it in noted if not any(f"_{it}_".encode() in x for x in pickles)}:
+        remove(path for path, it in _listed(folder, _DATA).items() if it in saves)
+
+
+def _remains(folder: Path, is_to_load: bool) -> list[str]:
+    """The files of a folder with no ``.metadata`` that an unfinished first save does not explain."""
+    try:
+        names = sorted(os.listdir(current(folder)))
+    except FileNotFoundError:
+        return []
+    if f"__0{METADATA}" in names:
+        raise GraywireError(f"{folder} was saved with use_collectives=False: use PyTorch's reader")
+    unfinished = {it[1] for it in map(_UNFINISHED.fullmatch, names) if it}
+
+    def is_left(name: str) -> bool:
+        if name == INDEX:
+            files = [x for _, it in _indexed(folder / INDEX).values() for x in it]
+            return not files or any(map(is_left, files))
+        if own := _DATA.fullmatch(name):
+            return own[1] not in unfinished
+        return is_to_load and name.endswith(".distcp")
+
+    return [*filter(is_left, names)]
 
 
 def _indexed(index: Path) -> dict[str, tuple[bytes | None, Files]]:
@@ -184,14 +306,17 @@ def _indexed(index: Path) -> dict[str, tuple[bytes | None, Files]]:
 
 def _listed(folder: Path, pattern: re.Pattern[str]) -> dict[Path, str]:
     """Each such file, and the save that it is of."""
-    return {folder / it[0]: it[1] for it in map(pattern.fullmatch, os.listdir(folder)) if it}
+    names = os.listdir(current(folder))
+    return {folder / it[0]: it[1] for it in map(pattern.fullmatch, names) if it}
 
 
 def _replace(claim: Claim, name: str, data: bytes) -> None:
     try:
         write(claim.drafts[name], data, "r+b")
         claim.drafts[name].replace(claim.folder / name)
-    except FileNotFoundError as error:
+    except OSError as error:
+        if error.errno not in _GONE:
+            raise
         raise GraywireError(
             f"another job has begun to save to {claim.folder} during this save, or has removed it"
         ) from error
@@ -209,7 +334,13 @@ def sync(folder: Path) -> None:
 def _read(path: Path) -> bytes | None:
     """Any other error is raised, since the file may well be there."""
     with contextlib.suppress(FileNotFoundError):
-        return path.read_bytes()
+        try:
+            return current(path).read_bytes()
+        except OSError as error:
+            # Another host has replaced the file since it was opened.
+            if error.errno != errno.ESTALE:
+                raise
+            return current(path).read_bytes()
     return None
 
 

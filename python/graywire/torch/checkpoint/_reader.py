@@ -22,6 +22,7 @@ from graywire.torch.checkpoint import _disk, _rescue
 from graywire.torch.checkpoint._files import Pieces
 from graywire.torch.checkpoint._host import host_of
 from graywire.torch.checkpoint._memory import Memory
+from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
 
 _log = logging.getLogger("graywire")
@@ -52,31 +53,31 @@ class Reader(FileSystemReader):
 
     def exists(self) -> bool:
         """Whether the folder has a checkpoint. If it cannot be read, this raises."""
-        folder = Path(self.path)
-        return Ranks(self.process_group).broadcast(lambda: _disk.look(folder).on_disk is not None)
+        return Ranks(self.process_group).broadcast(lambda: _disk.exists(Path(self.path)))
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
         super().reset(checkpoint_id and _disk.folder_of(checkpoint_id))
 
     def read_metadata(self) -> Metadata:
-        ranks, host, own = (
-            Ranks(self.process_group),
-            host_of(self.memory),
-            Path(self.path).resolve(),
-        )
+        ranks, host = Ranks(self.process_group), host_of(self.memory)
+        folder = current(Path(self.path))
         self._turn, self.source = host.begin(), None
         # Only one rank looks, since a network's file system may show each another version.
-        folder, contents = ranks.broadcast(lambda: (own, _disk.look(own)))
+        first, contents = ranks.broadcast(lambda: (folder, _disk.look(folder, is_to_load=True)))
         if contents.on_disk is None:
-            raise FileNotFoundError(f"there is no checkpoint in {folder}")
+            raise FileNotFoundError(f"there is no checkpoint in {first}")
 
-        def enter() -> None:
-            if own != folder:
-                raise ValueError(f"all ranks must give the same folder: {[str(folder), str(own)]}")
+        def enter() -> Path | None:
             turn.enter_context(host.during(self._turn))
+            # Links and mounts may give one folder a different path on each host.
+            return None if folder == first or _disk.look(folder) == contents else folder
 
         with contextlib.ExitStack() as turn:
-            ranks.gather(enter)
+            if other := next(filter(None, ranks.gather(enter)), None):
+                turn.close()
+                if ranks.broadcast(lambda: _disk.look(folder) != contents):
+                    return self.read_metadata()
+                raise ValueError(f"all ranks must give the same folder: {first}, {other}")
             self._found = Memory(ranks, host, folder, contents.pieces())
         lacking = contents.pieces() - self._found.holders.keys()
         if lacking and contents.later:
@@ -115,10 +116,14 @@ class Reader(FileSystemReader):
         with contextlib.ExitStack() as turn:
             turn.callback(setattr, self, "fs", self.fs)
             self.source = "disk"
+            _disk.tell(Path(self.path), has_checkpoint=True)
             if contents.files:
                 held = contents.pieces() & memory.holders.keys()
                 takers = ranks_by_name(memory.ranks.gather(ask))
-                pieces = memory.fetch(held, {k: it for k, it in takers.items() if k in held})
+                takers = {k: it for k, it in takers.items() if k in held}
+                # PyTorch reads a file from disk a tensor at a time, which takes less memory.
+                takers = takers if contents.later or memory.can_take(takers) else {}
+                pieces = memory.fetch(held, takers)
                 self.source = "memory" if needs <= pieces.keys() else "disk"
                 for name in needs - pieces.keys() if contents.later else ():
                     if (piece := _rescue.read(memory.folder, name)) is None:
@@ -127,6 +132,11 @@ class Reader(FileSystemReader):
                     pieces[name] = piece
                 if needs <= pieces.keys():
                     self.fs = Pieces(contents.files, offsets, pieces)
+            if not isinstance(self.fs, Pieces):
+                for name in {
+                    self.storage_data[it.storage_index].relative_path for it in plan.items
+                }:
+                    current(memory.folder / name)
             if memory.ranks.rank == 0:
                 _log.info("loading %s from %s", memory.folder, self.source)
             _native.note_snapshot()

@@ -20,6 +20,7 @@ from graywire.torch._train.folder import entries, is_sound, marks
 from graywire.torch._train.pieces import Bytes, size_of
 from graywire.torch.checkpoint import _disk
 from graywire.torch.checkpoint._host import LINEAGE, LINK
+from graywire.torch.checkpoint._paths import current
 
 PIECES = "graywire.pieces"
 
@@ -39,7 +40,7 @@ def write_out(folder: Path, copies: list[Path]) -> int:
 
     Ranks may be at work meanwhile. A piece that they move or give up is theirs to keep safe.
     """
-    if not folder.is_dir():
+    if not current(folder).is_dir():
         return 0
     # In this order, a save that takes effect in between is seen twice, and not missed.
     under_way, needed = _disk.under_way(folder), _needed(folder)
@@ -52,7 +53,7 @@ def write_out(folder: Path, copies: list[Path]) -> int:
     written = []
     # Two hosts have each piece, and in different orders they share the work.
     for name in sorted(held, key=lambda _: secrets.randbits(32)):
-        if not (folder / PIECES / name).exists():
+        if not current(folder / PIECES / name).exists():
             data = next((it for it in map(_read, held[name]) if it is not None), None)
             if data is not None and _write(folder / PIECES / name, data):
                 written.append(name)
@@ -67,14 +68,14 @@ def has_all(folder: Path, names: Collection[str]) -> bool:
 
 def read(folder: Path, name: str) -> Bytes | None:
     """A damaged piece is removed, so that the next load does not count on it."""
-    if (data := _read(path := folder / PIECES / name)) is None:
+    if (data := _read(path := current(folder / PIECES / name))) is None:
         _disk.remove([path])
     return data
 
 
 def listed(folder: Path) -> list[Path]:
     with contextlib.suppress(FileNotFoundError):
-        return [*(folder / PIECES).iterdir()]
+        return [*current(folder / PIECES).iterdir()]
     return []
 
 
@@ -93,7 +94,7 @@ def join(folder: Path, run: str, may_interrupt: bool) -> bool:
 
     One host of the ``run`` does it. It is a save like any other, and makes any that has begun fail.
     """
-    if not folder.is_dir() or (_disk.under_way(folder) and not may_interrupt):
+    if not current(folder).is_dir() or (_disk.under_way(folder) and not may_interrupt):
         return False
     if not (contents := _disk.look(folder)).later or not has_all(folder, contents.pieces()):
         return False
@@ -106,6 +107,8 @@ def join(folder: Path, run: str, may_interrupt: bool) -> bool:
         _disk.remove([*claim.drafts.values(), turn])
         _remove_if_empty(folder)
         return False
+    # If this fails, a later save removes the files.
+    _disk.mark_old(claim, contents.later)
     for name, pieces in contents.files.items():
         _replace(folder / name, _in_turn(folder, pieces), folder / PIECES)
     _disk.check_files(folder, {k: sum(map(size_of, it)) for k, it in contents.files.items()})

@@ -24,6 +24,7 @@ from graywire.torch.checkpoint import _disk, _rescue
 from graywire.torch.checkpoint._files import Buffers
 from graywire.torch.checkpoint._host import Host, host_of, is_spare
 from graywire.torch.checkpoint._memory import Memory
+from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
 
 _log = logging.getLogger("graywire")
@@ -58,6 +59,8 @@ class _Order(NamedTuple):
     """What the first rank tells the others. It is not in the plans, which a planner may cache."""
 
     save: str
+    #: The first rank's path to the folder.
+    folder: Path
     #: The pieces of the folder's latest save, which stay until this one has taken its place.
     last: set[str]
     #: The other folders whose copies may go.
@@ -122,7 +125,7 @@ class Writer(FileSystemWriter):
 
     def _begin(self) -> None:
         self._ranks, self._turn = Ranks(self.process_group), self._host.begin()
-        self._folder = Path(self.path).resolve()
+        self._folder = current(Path(self.path))
         self.fs = self._buffers = Buffers()
 
     def _store(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
@@ -136,13 +139,17 @@ class Writer(FileSystemWriter):
         files: dict[str, Bytes] = {}
 
         def serialize() -> _disk.Files:
+            # Links and mounts may give one folder a different path on each host.
+            if folder != order.folder and not _disk.has_begun(folder, order.save):
+                raise ValueError(f"all ranks must give the same folder: {order.folder}, {folder}")
             self._buffers.expect(plan)
             written.set_result(FileSystemWriter.write_data(self, plan, planner).wait())
             files.update(self._buffers.take())
             named = {k: [(name_of(x), x[0]) for x in cut([it])] for k, it in files.items()}
             pieces.update(x for it in named.values() for x in it)
             turn.enter_context(host.during(self._turn))
-            host.give_up(order.spare)
+            # The first rank may have looked at another host's path, and found nothing there.
+            host.give_up(filter(is_spare, host.folders().intersection(order.spare)))
             return {file: [name for name, _ in it] for file, it in named.items()}
 
         with contextlib.ExitStack() as turn:
@@ -159,8 +166,8 @@ class Writer(FileSystemWriter):
         _lease.tell("holds", None if self._kept.on_disk else [str(folder), True])
         host.note_save(folder, order.is_new)
         self._warn(memory.copies(owners) < memory.placement.copies)
-        for name, data in files.items() if self._kept.on_disk else ():
-            _disk.write(folder / name, data.data)
+        if self._kept.on_disk:
+            _disk.put(folder, order.save, {name: it.data for name, it in files.items()})
         return written
 
     def _commit(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
@@ -177,13 +184,15 @@ class Writer(FileSystemWriter):
                 contents = _disk.Contents(pickled, None, self._files)
             else:
                 contents = _disk.Contents(self._claim.before.on_disk, pickled, self._files)
+            _disk.tell(Path(self.path), has_checkpoint=True)
             _rescue.commit(self._claim, contents)
             self._host.latest, self._host.ancestors[folder] = folder, contents.on_disk
         _native.note_snapshot()
         vars(metadata)[_KEPT] = tuple(self._kept)
 
     def _order(self, seats: list[tuple[str, bool, set[Path]]]) -> _Order:
-        if len(terms := {it[:2] for it in seats}) > 1:
+        if len({it[1] for it in seats}) > 1:
+            terms = {it[1]: it[:2] for it in seats}.values()
             raise ValueError(f"all ranks must give the same folder and `disk`: {sorted(terms)[:2]}")
         _disk.make(self._folder)
         self.save_id = secrets.token_hex(16)
@@ -191,21 +200,23 @@ class Writer(FileSystemWriter):
         _lease.hold_if_needed()
         with self._host.during(self._turn):
             self._claim = _disk.claim(self._folder, self.save_id)
+        _disk.check_expected(Path(self.path))
         before = self._claim.before
-        others = {x for it in seats for x in it[2]} - {self._folder, self._host.latest}
-        # Without an index, the checkpoint's other files may have been removed too.
-        must_write = bool(self.disk) or not before.files
+        others = {x for it in seats for x in it[2]} - {Path(it[0]) for it in seats}
+        others = {it for it in others if current(it) not in (self._folder, self._host.latest)}
+        must_write = bool(self.disk) or not (before.files and self._claim.is_whole)
         # If this save is lost, the checkpoint on disk is loaded. That must not be another run's.
         must_write |= self._host.ancestors.get(self._folder) != before.on_disk
-        spare = [*filter(is_spare, others)]
-        return _Order(self.save_id, before.pieces(), spare, must_write, before.on_disk is None)
+        spare, is_new = [*filter(is_spare, others)], before.on_disk is None
+        return _Order(self.save_id, self._folder, before.pieces(), spare, must_write, is_new)
 
     def _confirm(self) -> None:
         _disk.confirm(self._claim)
 
     def _warn(self, is_short: bool) -> None:
         """Once for each spell."""
-        why = f"{self.memory} is full or cannot be used" if is_short else ""
+        why = f"{self.memory} is full or cannot be used, or the job is near its limit on memory"
+        why = why if is_short else ""
         why = why or "the job has only one host" * (not (self.disk or self._kept.in_memory))
         if why and not (self._host.has_warned or self._ranks.rank):
             _log.warning("saves of %s go to disk, and not to two hosts: %s", self._folder, why)
