@@ -1,20 +1,39 @@
 """Hugging Face's Trainer, with saves to the hosts' memory between its own checkpoints."""
 
+import json
+import logging
 import os
 import tempfile
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
-from torch.distributed.tensor import DTensor
-from transformers import Trainer, TrainerState
+from accelerate.optimizer import AcceleratedOptimizer
+from transformers import EarlyStoppingCallback, Trainer, TrainerState
 from transformers.trainer import SCHEDULER_NAME, TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 
-from graywire.torch.checkpoint._series import Series, check_steps
+from graywire.torch.checkpoint._ranks import Ranks
+from graywire.torch.checkpoint._series import Note, Series, check_steps
+from graywire.torch.checkpoint._state import Saved, state_of
 
 __all__ = ["MemoryTrainer"]
+
+_log = logging.getLogger("graywire")
+
+#: Is among the small files of the save with which training ended, and has the epochs that were run.
+_END = "graywire_end"
+
+
+class _Own(NamedTuple):
+    """A checkpoint of Trainer's that was written to its end."""
+
+    step: int
+    path: str
+    written_ns: int
+    #: Under `save_only_model` it has not.
+    has_optimizer: bool
+    is_at_epochs_end: bool
 
 
 class MemoryTrainer(Trainer):  # type: ignore[misc]
@@ -37,69 +56,194 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         if self.is_deepspeed_enabled:
             raise ValueError("MemoryTrainer cannot save DeepSpeed's state")
         self._series = Series(Path(self.args.output_dir, "latest"), memory)
+        self._begin()
+
+    def _begin(self) -> None:
         #: While a save is being resumed: where its small files are, as in a checkpoint of Trainer's.
         self._unpacked: str | None = None
+        self._resumed: Saved | None = None
+        #: The checkpoint that the user has named, until it has been loaded.
+        self._named: str | None = None
+        #: Where a run that had nothing left to do was resumed from, unless that was its last save.
+        self._unfinished: str | None = None
+        self._seen_step: int | None = None
+        self._own_step: int | None = None
+        self._is_due = self._series.is_foreign = False
 
     def train(self, resume_from_checkpoint: Any = None, *arguments: Any, **named: Any) -> Any:
+        self._begin()
         with tempfile.TemporaryDirectory() as folder:
             if resume_from_checkpoint is True:
                 resume_from_checkpoint = self._furthest(folder)
+            elif resume_from_checkpoint:
+                self._named = os.path.abspath(resume_from_checkpoint)
             return super().train(resume_from_checkpoint, *arguments, **named)
 
     def _furthest(self, folder: str) -> str | None:
-        # Trainer writes this file last, and a host may have been lost before.
-        states = Path(self.args.output_dir).glob(f"checkpoint-*/{TRAINER_STATE_NAME}")
-        ends = ((it.parent.name.removeprefix("checkpoint-"), str(it.parent)) for it in states)
-        step, own = max(((int(n), it) for n, it in ends if n.isdecimal()), default=(0, None))
-        if not self._series.reader.exists():
-            return own
-        key = f"files.{self.args.process_index}"
-        saved = self._series.reader.read_metadata().state_dict_metadata
+        series, ranks = self._series, Ranks(None)
+        saved = series.find()
+        note, found = ranks.broadcast(lambda: (series.read_note(), self._checkpoints()))
+        whole = [it for it in found if it.has_optimizer and not _is_abandoned(it, note)]
+        if note and note.covers(saved):
+            series.is_foreign = True
+            return whole[-1].path if whole else note.path
+        if not saved:
+            # With only weights to go on from, this does as Trainer would. The note keeps a restart
+            # from doing so with those that this run writes.
+            path = it[-1].path if (it := whole or ([] if note else found)) else None
+            series.is_foreign, abandoned = True, note.abandoned if note else {}
+            ranks.broadcast(lambda: series.write_note(path, abandoned=abandoned))
+            return path
         # A job that has grown has ranks that saved no generators.
-        lists = self._series.load(dict.fromkeys({"files.0", key} & saved.keys()))
+        keys = {"files.0", f"files.{self.args.process_index}"}
+        lists = saved.load(dict.fromkeys(keys & saved.metadata.state_dict_metadata.keys()))
         for name, data in (it for key in sorted(lists, reverse=True) for it in lists[key]):
             Path(folder, name).write_bytes(data)
-        if TrainerState.load_from_json(Path(folder, TRAINER_STATE_NAME)).global_step < step:
-            return own
-        self._unpacked = folder
+        step = TrainerState.load_from_json(Path(folder, TRAINER_STATE_NAME)).global_step
+        if further := [it for it in whole if self._is_further(it, step, saved)]:
+            return further[-1].path
+        self._unpacked, self._resumed = folder, saved
         return folder
 
+    def _is_further(self, own: _Own, step: int, saved: Saved) -> bool:
+        by = (
+            self.args.eval_strategy
+            if self.args.save_strategy == "best"
+            else self.args.save_strategy
+        )
+        if own.is_at_epochs_end and by != "epoch":
+            # It was written before the epoch's evaluation, which Trainer would then leave out.
+            return own.step > step + self._memory_steps
+        # Of two at one step, only a save with no outline can be the earlier.
+        return own.step > step or (own.step == step and not saved.has_outline)
+
+    def _checkpoints(self) -> list[_Own]:
+        found = []
+        # Trainer writes this file last, and a host may have been lost before or meanwhile.
+        for file in (
+            Path(self.args.output_dir).absolute().glob(f"checkpoint-*/{TRAINER_STATE_NAME}")
+        ):
+            if not (step := file.parent.name.removeprefix("checkpoint-")).isdecimal():
+                continue
+            try:
+                state = json.loads(file.read_bytes())
+            except ValueError:
+                _log.warning("%s is not whole, so that checkpoint is passed over", file)
+                continue
+            is_last = (state["epoch"] or 0) % 1 == 0 or int(step) >= state["max_steps"]
+            is_whole = file.with_name(SCHEDULER_NAME).exists()
+            found.append(
+                _Own(int(step), str(file.parent), file.stat().st_mtime_ns, is_whole, is_last)
+            )
+        return sorted(found)
+
+    def init_hf_repo(self, *arguments: Any, **named: Any) -> None:
+        """Trainer uploads all of `output_dir` but its own checkpoints and what this file lists."""
+        super().init_hf_repo(*arguments, **named)
+        if self.is_world_process_zero():
+            (file := Path(self.args.output_dir, ".gitignore")).parent.mkdir(
+                parents=True, exist_ok=True
+            )
+            with open(file, "a+") as lines:
+                lines.seek(0)
+                if "latest/" not in lines.read().splitlines():
+                    lines.write("\nlatest/\n")
+
     def _load_from_checkpoint(self, resume_from_checkpoint: str, model: Any = None) -> None:
-        if resume_from_checkpoint != self._unpacked:
+        if not self._resumed or resume_from_checkpoint != self._unpacked:
             super()._load_from_checkpoint(resume_from_checkpoint, model)
+        elif unknown := self._resumed.load_weights(self.model):
+            _log.warning("the model has no place for %s of %s", unknown, self._series.folder)
 
     def _load_optimizer_and_scheduler(self, checkpoint: str | None) -> None:
-        if not checkpoint or checkpoint != self._unpacked:
-            super()._load_optimizer_and_scheduler(checkpoint)
+        if self._resumed and checkpoint and checkpoint == self._unpacked:
+            self._resumed.load_moments(*self._parts())
+            self.lr_scheduler.load_state_dict(torch.load(Path(checkpoint, SCHEDULER_NAME)))
             return
-        model, optimizer = self._parts()
-        weights, moments = get_state_dict(model, optimizer)
-        state = self._series.load_more({"model": weights, "optimizer": moments})
-        set_state_dict(
-            model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"]
-        )
-        self.lr_scheduler.load_state_dict(torch.load(Path(checkpoint, SCHEDULER_NAME)))
+        super()._load_optimizer_and_scheduler(checkpoint)
+        if self._named:
+            path, self._named, self._series.is_foreign = self._named, None, True
+            Ranks(None).broadcast(lambda: self._abandon_all_but(path))
 
-    def _maybe_log_save_evaluate(self, *arguments: Any, **named: Any) -> None:
-        """Trainer's own checkpoints come at the end of this too."""
-        super()._maybe_log_save_evaluate(*arguments, **named)
-        is_last = self.control.should_training_stop
-        if is_last or self.state.global_step % self._memory_steps == 0:
-            weights, moments = get_state_dict(*(parts := self._parts()))
-            # Each replica may have other buffers, and Trainer saves the first one's.
-            for name, it in parts[0].named_buffers() if self.args.process_index else ():
-                if not isinstance(it, DTensor):
-                    weights.pop(name, None)
-            files = {f"files.{self.args.process_index}": self._small_files()}
-            self._series.save({"model": weights, "optimizer": moments, **files}, disk=is_last)
+    def _abandon_all_but(self, path: str) -> None:
+        others = [it for it in self._checkpoints() if not Path(it.path).samefile(path)]
+        abandoned = {Path(it.path).name: it.written_ns for it in others}
+        self._series.write_note(path, abandoned=abandoned)
+
+    def set_initial_training_values(self, *arguments: Any, **named: Any) -> Any:
+        values = super().set_initial_training_values(*arguments, **named)
+        self._epoch_steps: int = values[1]
+        return values
+
+    def _init_training_state(
+        self, max_steps: int, epoch_steps: int, epochs: int, resumed: str | None, *others: Any
+    ) -> Any:
+        """A resumed Trainer takes a step before it asks whether any is left."""
+        place = super()._init_training_state(max_steps, epoch_steps, epochs, resumed, *others)
+        if not resumed:
+            return place
+        end = Path(resumed, _END)
+        has_stopped = any(
+            it.early_stopping_patience_counter >= max(it.early_stopping_patience, 1)
+            for it in self.callback_handler.callbacks
+            if isinstance(it, EarlyStoppingCallback)
+        )
+        is_over = self.state.global_step >= max_steps or (end.exists() and has_stopped)
+        if not (is_over or (end.exists() and int(end.read_text()) >= epochs)):
+            return place
+        self._unfinished = None if end.exists() else resumed
+        return epochs, 0
+
+    def _finalize_training(self, *arguments: Any, **named: Any) -> Any:
+        if self._unfinished:
+            self._load_rng_state(self._unfinished)
+            self._save_series(epochs_run=0)
+        return super()._finalize_training(*arguments, **named)
+
+    def _maybe_log_save_evaluate(
+        self, loss: Any, norm: Any, model: Any, trial: Any, epoch: int, *others: Any, **named: Any
+    ) -> None:
+        """Trainer calls this after each step, and once more after each epoch.
+
+        A resumed Trainer takes all of a step's work for done, so a save follows the last such call.
+        """
+        super()._maybe_log_save_evaluate(loss, norm, model, trial, epoch, *others, **named)
+        step, control = self.state.global_step, self.control
+        is_epoch_over, self._seen_step = step == self._seen_step, step
+        if not is_epoch_over:
+            self._is_due |= step % self._memory_steps == 0
+            if control.should_training_stop or control.should_epoch_stop:
+                return
+            if step % self._epoch_steps == 0:
+                self._is_due |= self._own_step == step
+                return
+        elif control.should_training_stop or epoch + 1 >= self.state.num_train_epochs:
+            self._save_series(epochs_run=0 if control.should_training_stop else epoch + 1)
+        if self._is_due:
+            self._save_series()
+
+    def _save_rng_state(self, output_dir: str) -> None:
+        """Only Trainer's own checkpoints come here. None may count before every rank has its file."""
+        super()._save_rng_state(output_dir)
+        self._own_step = self.state.global_step
+        self.accelerator.wait_for_everyone()
+
+    def _save_series(self, epochs_run: int | None = None) -> None:
+        """The end's save has ``epochs_run``, which is 0 if something else has ended the training."""
+        files = {f"files.{self.args.process_index}": self._small_files(epochs_run)}
+        self._series.save(state_of(*self._parts()) | files, disk=epochs_run is not None)
+        self._is_due = False
 
     def _parts(self) -> tuple[torch.nn.Module, Any]:
-        return self.model, getattr(self.optimizer, "optimizer", self.optimizer)
+        optimizer = self.optimizer
+        while isinstance(optimizer, AcceleratedOptimizer):
+            optimizer = optimizer.optimizer
+        return self.model, optimizer
 
-    def _small_files(self) -> tuple[tuple[str, bytes], ...]:
+    def _small_files(self, epochs_run: int | None) -> tuple[tuple[str, bytes], ...]:
         self.store_flos()
         with tempfile.TemporaryDirectory() as folder:
-            self._save_rng_state(folder)
+            super()._save_rng_state(folder)
             self._save_scaler(folder)
             if self.args.process_index == 0:
                 torch.save(self.lr_scheduler.state_dict(), Path(folder, SCHEDULER_NAME))
@@ -107,4 +251,10 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
                 exportable = [it for it in callbacks if isinstance(it, ExportableState)]
                 state = TrainerState(**vars(self.state) | {"stateful_callbacks": exportable})
                 state.save_to_json(Path(folder, TRAINER_STATE_NAME))
+                if epochs_run is not None:
+                    Path(folder, _END).write_text(str(epochs_run))
             return tuple((it.name, it.read_bytes()) for it in Path(folder).iterdir())
+
+
+def _is_abandoned(own: _Own, note: Note | None) -> bool:
+    return note is not None and note.abandoned.get(Path(own.path).name) == own.written_ns

@@ -1,0 +1,218 @@
+"""The save says what is loaded: in the page's own loop, under FSDP, and from c39960d5's folders.
+
+`python test_saved_states.py`, with that release installed, makes `stored/frameworks-1.tar.xz`.
+"""
+
+import json
+import random
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from losses import OPTIMIZERS, Lost, Network, bits, enter, lose, of_first_rank, rows, until
+from test_checkpoints import Site, site  # noqa: F401
+from test_documented_loops import printed
+from test_memory_strategy import fit
+from test_memory_trainer import outcome, trainer_of
+from torch.distributed.checkpoint.state_dict import get_state_dict
+from torch.distributed.fsdp import fully_shard
+
+import graywire.torch.checkpoint as checkpoint
+
+STEPS, STORED = 6, Path(__file__).with_name("stored")
+
+
+def parts(optimizer, kind="replicas"):
+    """The first layer is frozen at the start, and thawed in step 1."""
+    model = Network()
+    if kind == "sharded":
+        fully_shard(model, mesh=dist.DeviceMesh("cpu", range(dist.get_world_size())))
+    if kind == "compiled":
+        model = torch.compile(model, backend="eager")
+    return model, OPTIMIZERS[optimizer](model.parameters())
+
+
+def learn(model, optimizer, steps, kind="replicas"):
+    for step in steps:
+        model.first.requires_grad_(step > 0 or kind == "sharded")
+        getattr(model, "_orig_mod", model)(rows(4, 2 * step + dist.get_rank())).backward()
+        for it in model.parameters() if kind != "sharded" else ():
+            if it.grad is not None:
+                dist.all_reduce(it.grad)
+        optimizer.step(), optimizer.zero_grad()
+    return of_first_rank(bits([model.state_dict(), optimizer.state_dict()]))
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "kind"),
+    [
+        *((it, "replicas") for it in OPTIMIZERS),
+        ("lookahead", "sharded"),
+        ("adam", "compiled"),
+    ],
+)
+def test_a_loop_that_is_restored_after_every_step_ends_as_a_calm_one(site, optimizer, kind):  # noqa: F811
+    def main():
+        for step in range(STEPS):
+            model, own = parts(optimizer, kind)
+            model.first.requires_grad_(kind == "sharded")
+            if (reader := checkpoint.Reader(site.folder, memory=site.memory)).exists():
+                assert checkpoint.restore(reader, model, own) == {"done": step, "table": {1: ()}}
+                # Every rank has the first one's buffers.
+                assert bits(model.norm.running_mean) == of_first_rank(bits(model.norm.running_mean))
+            found = learn(model, own, [step], kind)
+            state = checkpoint.state_of(model, own, done=step + 1, table={1: ()})
+            dcp.save(
+                state, storage_writer=checkpoint.Writer(site.folder, disk=False, memory=site.memory)
+            )
+            lose(site, [step % 2])
+        return found == learn(*parts(optimizer, kind), range(STEPS), kind)
+
+    assert site.run("AB", main)
+
+
+def test_a_sharded_save_is_restored_on_more_ranks_and_into_replicas(site):  # noqa: F811
+    def save():
+        found = learn(*(own := parts("lookahead", "sharded")), range(4), "sharded")
+        dcp.save(
+            checkpoint.state_of(*own),
+            storage_writer=checkpoint.Writer(site.folder, memory=site.memory),
+        )
+        return found
+
+    def load(kind):
+        checkpoint.restore(
+            checkpoint.Reader(site.folder, memory=site.memory), *(own := parts("lookahead", kind))
+        )
+        return learn(*own, ())
+
+    saved = site.run("AB", save)
+    assert site.run("ABCD", lambda: load("sharded")) == saved
+    assert site.run("A", lambda: load("replicas")) == saved
+
+
+def test_the_pages_loop_goes_on_with_all_of_its_optimizers_state(site):  # noqa: F811
+    def run(steps):
+        model, optimizer = parts("lookahead")
+        source = printed("checkpoints.md", "Reader, Writer").replace(
+            "...", "learn(model, optimizer, [step])"
+        )
+        source = source.replace('"latest"', f'"latest", memory="{site.memory}"')
+        exec(source, dict(model=model, optimizer=optimizer, steps=steps, learn=learn, dcp=dcp))
+        return learn(model, optimizer, ())
+
+    def main():
+        enter(site)
+        run(4)
+        return run(STEPS) == learn(*parts("lookahead"), range(STEPS))
+
+    assert site.run("AB", main)
+
+
+def test_a_save_of_another_model_is_refused(site):  # noqa: F811
+    def main():
+        model, optimizer = parts("sgd")
+        dcp.save(
+            checkpoint.state_of(model, optimizer),
+            storage_writer=checkpoint.Writer(site.folder, memory=site.memory),
+        )
+        reader, unused = checkpoint.Reader(site.folder, memory=site.memory), model.unused
+        del model.unused
+        with pytest.raises(RuntimeError, match=r"unused\.weight.*the model lacks"):
+            checkpoint.restore(reader, model, optimizer)
+        model.unused, model.more = unused, torch.nn.Linear(1, 1)
+        with pytest.raises(RuntimeError, match=r"lacks the model's.*more\.weight"):
+            checkpoint.restore(reader, model, optimizer)
+
+    site.run("AB", main)
+
+
+def test_a_damaged_note_is_refused_by_name(tmp_path):
+    from graywire.torch.checkpoint._series import Series
+
+    (series := Series(tmp_path, tmp_path)).write_note("checkpoint-3", 3, {"checkpoint-6": 1})
+    good, draw = (file := tmp_path / "graywire.note").read_bytes(), random.Random(0)
+    values = None, 1, 1.5, "", [], [[]], {}, {"a": []}
+    wrong = [
+        json.dumps(json.loads(good) | {k: x}).encode() for k in json.loads(good) for x in values
+    ]
+    wrong += [
+        good[:at] + draw.randbytes(draw.randrange(3)) + good[at + 1 :] for at in range(len(good))
+    ]
+    for data in [*wrong, *(good[:at] for at in range(len(good)))]:
+        file.write_bytes(data)
+        try:
+            note = series.read_note()
+        except RuntimeError as error:
+            assert "graywire.note is damaged" in str(error)
+        else:
+            assert note.covers(None) == (None in note.saves) and note._asdict() == json.loads(data)
+
+
+def store(place):
+    """One host's saves all go to disk. Each run is lost after step 6 or, in the loop, step 4."""
+
+    def main():
+        enter(place)
+        with pytest.raises(Lost):
+            trainer_of("trainer", until("step_begin", 6), place.memory).train(True)
+        with pytest.raises(Lost):
+            fit("lightning", until("train_batch_start", 6), place.memory)
+        learn(*(own := parts("adam")), range(4))
+        state = dict(zip(("model", "optimizer"), get_state_dict(*own), strict=True), done=4)
+        dcp.save(state, storage_writer=checkpoint.Writer("loop", memory=place.memory))
+
+    place.run("AA", main)
+    for it in {*place.path.iterdir()} - {
+        place.path / it for it in ("trainer", "lightning", "loop")
+    }:
+        shutil.rmtree(it) if it.is_dir() else it.unlink()
+    shutil.make_archive(str(STORED / "frameworks-1"), "xztar", place.path)
+
+
+def test_the_folders_of_c39960d5_are_resumed_whole(site):  # noqa: F811
+    def main():
+        enter(site)
+        starts = []
+        watch = lambda hook, step: starts.extend([step] * (hook in ("start", "train_start")))  # noqa: E731
+        trained = outcome(trainer_of("trainer", watch, site.memory), True)
+        close(trained, outcome(trainer_of("calm"), None))
+        runs = fit("lightning", watch, site.memory), fit("calm")
+        close(
+            *(
+                of_first_rank(
+                    bits([it.lightning_module.network.state_dict(), it.optimizers[0].state_dict()])
+                )
+                for it in runs
+            )
+        )
+        others = checkpoint.restore(
+            checkpoint.Reader("loop", memory=site.memory), *(own := parts("adam"))
+        )
+        runs = learn(*own, range(4, STEPS)), learn(*parts("adam"), range(STEPS))
+        # That release's printed lines saved each buffer from any one of the replicas.
+        close(*([{k: x for k, x in it[0].items() if "running" not in k}, it[1]] for it in runs))
+        return starts, others
+
+    shutil.unpack_archive(STORED / "frameworks-1.tar.xz", site.path)
+    assert site.run("AB", main) == ([6, 6], {"done": 4})
+
+
+def close(found, expected):
+    """The stored steps were computed on another processor."""
+    if isinstance(expected, dict | list):
+        keys = expected if isinstance(expected, dict) else range(len(expected))
+        assert len(found) == len(expected)
+        for key in keys:
+            close(found[key], expected[key])
+    else:
+        assert found == pytest.approx(expected, abs=1e-4)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        store(Site(Path(scratch)))
