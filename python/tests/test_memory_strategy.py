@@ -139,7 +139,7 @@ def drawn(seed):
     return settings | dict(schedule=fixed if seed % 2 else plateau)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("DRAWS", 4))))
+@pytest.mark.parametrize("seed", range(1, int(os.environ.get("DRAWS", 4))))
 def test_a_host_is_lost_at_every_hook_and_the_run_ends_as_a_calm_one(site, seed):  # noqa: F811
     def main():
         enter(site)

@@ -114,7 +114,7 @@ def drawn(seed):
     return settings | (dict(save_strategy="steps") if seed % 4 == 2 else best)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("DRAWS", 4))))
+@pytest.mark.parametrize("seed", sorted({6, *range(int(os.environ.get("DRAWS", 3)))}))
 def test_a_host_is_lost_at_every_hook_and_the_run_ends_as_a_calm_one(site, seed):  # noqa: F811
     def main():
         enter(site)
@@ -196,6 +196,20 @@ def test_a_checkpoint_whose_state_is_cut_short_is_passed_over(site):  # noqa: F8
         return started_at(site, True, **own)
 
     assert site.run("AB", main) == (2, 12)
+
+
+def test_a_checkpoint_that_is_being_written_again_does_not_count(site):  # noqa: F811
+    def cut_short(*_):
+        raise Lost
+
+    def main():
+        enter(site)
+        started_at(site, True, until("save", 4), save_strategy="steps", save_steps=4)
+        Trainer._save_optimizer_and_scheduler = cut_short
+        started_at(site, True, save_strategy="steps", save_steps=4)
+        return [it.name for it in Path("out/checkpoint-4").glob("*.json")]
+
+    assert site.run("AB", main) == []
 
 
 def test_a_folder_of_the_plain_trainer_is_resumed_as_by_that(site):  # noqa: F811

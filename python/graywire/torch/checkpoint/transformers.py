@@ -86,13 +86,15 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         whole = [it for it in found if it.has_optimizer and not _is_abandoned(it, note)]
         if note and note.covers(saved):
             series.is_foreign = True
-            return whole[-1].path if whole else note.path
+            further = [it for it in whole if self._is_further(it, note.step)]
+            return further[-1].path if further else note.path
         if not saved:
             # With only weights to go on from, this does as Trainer would. The note keeps a restart
             # from doing so with those that this run writes.
-            path = it[-1].path if (it := whole or ([] if note else found)) else None
+            usable = whole or ([] if note else found)
+            step, path = usable[-1][:2] if usable else (0, None)
             series.is_foreign, abandoned = True, note.abandoned if note else {}
-            ranks.broadcast(lambda: series.write_note(path, abandoned=abandoned))
+            ranks.broadcast(lambda: series.write_note(path, step, abandoned))
             return path
         # A job that has grown has ranks that saved no generators.
         keys = {"files.0", f"files.{self.args.process_index}"}
@@ -100,12 +102,13 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         for name, data in (it for key in sorted(lists, reverse=True) for it in lists[key]):
             Path(folder, name).write_bytes(data)
         step = TrainerState.load_from_json(Path(folder, TRAINER_STATE_NAME)).global_step
-        if further := [it for it in whole if self._is_further(it, step, saved)]:
+        # Of two at one step, only a save with no outline can be the earlier.
+        if further := [it for it in whole if self._is_further(it, step, not saved.has_outline)]:
             return further[-1].path
         self._unpacked, self._resumed = folder, saved
         return folder
 
-    def _is_further(self, own: _Own, step: int, saved: Saved) -> bool:
+    def _is_further(self, own: _Own, step: int, wins_tie: bool = False) -> bool:
         by = (
             self.args.eval_strategy
             if self.args.save_strategy == "best"
@@ -114,8 +117,7 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         if own.is_at_epochs_end and by != "epoch":
             # It was written before the epoch's evaluation, which Trainer would then leave out.
             return own.step > step + self._memory_steps
-        # Of two at one step, only a save with no outline can be the earlier.
-        return own.step > step or (own.step == step and not saved.has_outline)
+        return own.step > step or (own.step == step and wins_tie)
 
     def _checkpoints(self) -> list[_Own]:
         found = []
@@ -168,7 +170,7 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
     def _abandon_all_but(self, path: str) -> None:
         others = [it for it in self._checkpoints() if not Path(it.path).samefile(path)]
         abandoned = {Path(it.path).name: it.written_ns for it in others}
-        self._series.write_note(path, abandoned=abandoned)
+        self._series.write_note(path, self.state.global_step, abandoned)
 
     def set_initial_training_values(self, *arguments: Any, **named: Any) -> Any:
         values = super().set_initial_training_values(*arguments, **named)
@@ -221,6 +223,14 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
             self._save_series(epochs_run=0 if control.should_training_stop else epoch + 1)
         if self._is_due:
             self._save_series()
+
+    def _save_checkpoint(self, model: Any, trial: Any, *arguments: Any, **named: Any) -> None:
+        """One that is written again must not count meanwhile."""
+        if self.args.should_save:
+            folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
+            (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
+        self.accelerator.wait_for_everyone()
+        super()._save_checkpoint(model, trial, *arguments, **named)
 
     def _save_rng_state(self, output_dir: str) -> None:
         """Only Trainer's own checkpoints come here. None may count before every rank has its file."""
