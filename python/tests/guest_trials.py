@@ -61,6 +61,7 @@ def xs4_a_listing_while_another_host_writes():
         return site.save(1, disk=True)
 
     site = Cluster()
+    (EXPORT / site.folder.relative_to(SHARED)).mkdir(parents=True)
     assert site.run("CA", script) == BOTH
 
 
