@@ -1,6 +1,6 @@
 # CK10: One of the plugin's streams fails beside a link that drops large frames
 
-**State:** open. The cause was not traced.
+**State:** mended. That run was never repeated, so its cause is inferred.
 
 **Found by.** `plugin-pair` in the outside check, with seed 91303, on `f401d804`. Two more runs of that seed held.
 
@@ -8,3 +8,5 @@
 One connection moved messages for the first second, and then nothing. At its deadline of 4 s the sender said that its peer had "not answered by any NIC". Another connection between the same two processes moved 7.6 MB meanwhile.
 
 Both ends got an error, and no message was wrong. Two short sends had completed and were never received. With the default deadline of 300 s it would probably have been a stall for as long as the fault lasted.
+
+**Cause, fix and test.** [PL2](PL2-the-last-link-is-never-judged.md) gives the same error from the same state: verdicts on all other rails, and a loss of large frames on the last. Its drawn test covers that state.

@@ -18,6 +18,8 @@ const TO_STAY_OUT: u32 = 3;
 /// Each loss takes back so many of the frames that a return needs. A link that loses 0.1% still gets
 /// them, and one that loses 0.5% once in a million tries.
 const FRAMES_FOR_A_LOSS: u32 = 600;
+/// A link that loses this much carries so little that any better one is worth crowding.
+const HEAVY_PPM: u32 = 50_000;
 
 #[derive(Default)]
 struct Link {
@@ -30,8 +32,11 @@ struct Link {
 }
 
 impl Link {
-    /// Whether it seems to lose a third of this share, or more.
+    /// Whether it seems to lose a third of this share, or more. One that is out counts by its verdict.
     fn loses(&self, loss_ppm: u32) -> bool {
+        if let Some(fault) = self.damping.fault() {
+            return fault.loss_ppm.saturating_mul(3) > loss_ppm;
+        }
         let cases = self.ledgers.iter().map(Ledger::case);
         cases.filter(|it| it.runs >= 2).any(|it| 3e6 * share(it.lost, it) > loss_ppm as f32)
     }
@@ -130,7 +135,9 @@ impl LinkJudge {
         self.verdicts.pop_front()
     }
 
-    /// Leaving a link pays only if most of the others are clearly better.
+    /// Leaving a link pays only if half of those that could take its load are clearly better, or if it is
+    /// so bad that one is enough. The last link in service is always named, since a verdict is how
+    /// sessions learn to rank it among the others, and they keep the least faulty.
     fn loss_ppm(&self, link: usize, way: usize) -> Option<u32> {
         let (it, ledger) = (&self.links[link], &self.links[link].ledgers[way]);
         if !it.damping.is_healthy() {
@@ -138,10 +145,11 @@ impl LinkJudge {
             return (ledger.height() >= TO_STAY_OUT).then_some(loss_ppm);
         }
         let others = self.links.iter().enumerate().filter(|it| it.0 != link).map(|it| it.1);
-        let others = others.filter(|it| it.damping.is_healthy());
-        let are_better = |&loss_ppm: &u32| {
-            2 * others.clone().filter(|it| !it.loses(loss_ppm)).count() > others.clone().count()
+        let pays = |&loss_ppm: &u32| {
+            let better = others.clone().filter(|it| !it.loses(loss_ppm)).count();
+            let alike = others.clone().filter(|it| it.damping.is_healthy() && it.loses(loss_ppm));
+            better >= alike.count() || better > 0 && loss_ppm >= HEAVY_PPM
         };
-        ledger.loss_ppm(1, TO_FAIL).filter(are_better)
+        ledger.loss_ppm(1, TO_FAIL).filter(pays)
     }
 }
