@@ -4,7 +4,7 @@
 
 use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 
 use netlink_sys::protocols::NETLINK_ROUTE;
@@ -192,6 +192,23 @@ pub fn way_out(from: IpAddr, to: IpAddr) -> Option<String> {
     let answer = get(NETLINK_ROUTE, libc::RTM_GETROUTE, &request.concat())?;
     let index = word(&attribute(answer.get(ROUTE_HEADER_BYTES..)?, libc::RTA_OIF)?)?;
     nix::net::if_::if_indextoname(index).ok()?.into_string().ok()
+}
+
+/// Whether the interface of this index has no route `from` its address `to` another, so that the kernel
+/// would take that one for a neighbour.
+pub fn lacks_route(from: IpAddr, to: Ipv4Addr, by: u32) -> bool {
+    let IpAddr::V4(from) = from else { return false };
+    let is_answered = |flags: u32| {
+        let request = [
+            vec![libc::AF_INET as u8, 32, 32, 0, 0, 0, 0, 0],
+            flags.to_ne_bytes().into(),
+            encode(libc::RTA_SRC, &from.octets()),
+            encode(libc::RTA_DST, &to.octets()),
+            encode(libc::RTA_OIF, &by.to_ne_bytes()),
+        ];
+        get(NETLINK_ROUTE, libc::RTM_GETROUTE, &request.concat()).is_some()
+    };
+    !is_answered(libc::RTM_F_FIB_MATCH) && is_answered(0)
 }
 
 fn links() -> BTreeMap<u32, Link> {
