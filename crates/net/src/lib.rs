@@ -13,6 +13,7 @@ mod batch;
 pub mod cargo;
 pub mod interface;
 pub mod lanes;
+pub mod neighbours;
 mod ofi;
 pub mod pci;
 pub mod rdma;
@@ -29,6 +30,7 @@ use std::net::SocketAddr;
 use graywire_engine::{
     Detection, EndpointId, Engine, FrameCarrier, Outbound, Policy, Striping, Worker,
 };
+use graywire_multipath::Carrier;
 use graywire_os::now;
 use graywire_plan::Layout;
 use graywire_shm::heap::SharedHeap;
@@ -39,6 +41,7 @@ use graywire_wire::{FrameKind, Key, Rank, Time};
 use allowance::ReadAllowance;
 pub use batch::frame_bytes;
 use batch::{Batch, DatagramPath};
+use neighbours::Neighbours;
 use routes::Routes;
 use send_time::SendTimer;
 use socket::{DatagramSocket, RecvBatch};
@@ -99,6 +102,7 @@ struct UdpNic {
     lanes: Vec<DatagramSocket>,
     source_ports: SourcePorts,
     routes: Routes,
+    neighbours: Neighbours,
     recv_batch: RecvBatch,
     batch: Batch,
     cable: Cable,
@@ -157,6 +161,7 @@ impl UdpNic {
             lanes: Vec::new(),
             source_ports: SourcePorts::default(),
             routes: Routes::default(),
+            neighbours: Neighbours::default(),
             recv_batch: RecvBatch::new(heap),
             cable: Cable {
                 key: wiring.key,
@@ -253,8 +258,12 @@ impl UdpNic {
                 bytes += frame.whole_bytes();
                 let payload_bytes = engine.carrier(index).path_frame_bytes(frame.to);
                 let is_probe = FrameKind::of(out) == Some(FrameKind::HostProbe);
-                let may_go =
-                    |&to: &SocketAddr| !is_probe || self.routes.is_own(now, &self.socket, to);
+                let is_silent = engine.carrier(index).silent_since(frame.to).is_some();
+                let may_go = |&to: &SocketAddr| {
+                    (!is_probe || self.routes.is_own(now, &self.socket, to))
+                        && (matches!(route, Destination::Leaf(..))
+                            || self.neighbours.admit(now, &self.socket, to, is_silent))
+                };
                 let path = route.address_of(frame.to).filter(may_go).map(|to| DatagramPath {
                     to,
                     max_bytes: payload_bytes.map_or(usize::MAX, |it| it + LONGEST_HEADERS_BYTES),

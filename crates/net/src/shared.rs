@@ -59,14 +59,17 @@ impl SharedSockets {
         Ok((ip, socket.address()?.port()).into())
     }
 
-    /// Shows `take` what the socket of this `index` holds, or what there is time for.
-    pub fn receive(&mut self, index: usize, mut take: impl FnMut(Arrival<'_>)) {
+    /// Shows `take` what the socket of this `index` holds, or what there is time for. Says whether it has
+    /// overflowed since the last call.
+    pub fn receive(&mut self, index: usize, mut take: impl FnMut(Arrival<'_>)) -> bool {
         let allowance = ReadAllowance { shares: self.0.len() as u32, hurry_at: Time::NEVER };
-        let (UdpNic { socket, recv_batch, .. }, began) = (&mut self.0[index], now());
+        let (UdpNic { socket, recv_batch, overflows, .. }, began) = (&mut self.0[index], now());
+        let known = overflows[0];
         loop {
             let (is_drained, read_at) = (socket.receive(recv_batch), now());
             recv_batch.drain(|run| {
                 let arrived_at = run.at.unwrap_or(read_at);
+                overflows[0] = run.overflows.unwrap_or(overflows[0]);
                 run.parts(|part| {
                     let number = match part {
                         Part::Frames(datagram) => Envelope::open(datagram).map(|it| it.0.boot),
@@ -76,7 +79,7 @@ impl SharedSockets {
                 });
             });
             if is_drained || !allowance.lasts(began, read_at) {
-                break;
+                return overflows[0] != known;
             }
         }
     }

@@ -224,6 +224,28 @@ impl DatagramSocket {
         self.index.store(index, Ordering::Relaxed);
     }
 
+    /// The index of the interface that its datagrams now leave by, if it has been told of one.
+    pub(super) fn pin_index(&self) -> Option<u32> {
+        Some(self.index.load(Ordering::Relaxed)).filter(|&it| it != 0)
+    }
+
+    /// Has the kernel look for the neighbour at this address, at no cost to this socket's queue. Whoever
+    /// listens there gets an empty datagram, which means nothing.
+    pub(super) fn knock(&self, to: SocketAddr) {
+        if let Ok(socket) = self.on_another_port() {
+            socket.leave_as(self);
+            let _ = socket.udp.send_to(&[], to);
+        }
+    }
+
+    /// How much has yet to leave the host, counting the kernel's overhead.
+    pub(super) fn unsent_bytes(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the call writes one integer.
+        unsafe { libc::ioctl(self.udp.as_raw_fd(), libc::TIOCOUTQ as _, &mut bytes) };
+        bytes as usize
+    }
+
     /// Whether its datagrams are known to leave by the interface of this index.
     pub fn leaves_by(&self, interface: Option<u32>) -> bool {
         interface == Some(self.index.load(Ordering::Relaxed))
