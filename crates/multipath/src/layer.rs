@@ -314,6 +314,12 @@ impl<C: Carrier> Multipath<C> {
         own.map(|&endpoint| self.router.scheduler.load_of(now, endpoint)).collect()
     }
 
+    /// Begins no search until a message's paths have been silent for this long. It is for a process that
+    /// has many of these layers, whose searches would add up.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.router.patience = patience;
+    }
+
     /// Running totals.
     pub fn counters(&self) -> RouterCounters {
         self.router.counters

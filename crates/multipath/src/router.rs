@@ -110,6 +110,8 @@ pub(crate) struct Router<C> {
     pub scheduler: Scheduler,
     granularity: Duration,
     stuck_after: Duration,
+    /// The least silence that begins a search, if the driver wants more than that.
+    pub patience: Duration,
     striping: Striping,
     searches: BTreeMap<SearchId, Search>,
     board: Arc<dyn Board>,
@@ -151,6 +153,7 @@ impl<C: Carrier> Router<C> {
             heard_at: FxHashMap::default(),
             granularity: config.granularity,
             stuck_after: search::stuck_after(config),
+            patience: Duration::ZERO,
             striping: config.striping,
             searches: BTreeMap::new(),
             broadcast: Broadcast::default(),

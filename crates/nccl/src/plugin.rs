@@ -96,9 +96,11 @@ impl Plugin {
         class: u8,
     ) -> Result<Option<Sender>> {
         let begun = self.connecting.lock().remove(&(context, *handle));
-        let begin = || self.node.connect_in_class(handle, class).map_err(Error::other);
+        let begin = || {
+            self.close_abandoned(Instant::now());
+            self.node.connect_in_class(handle, class).map_err(Error::other)
+        };
         let sender = begun.map_or_else(begin, |(sender, _)| Ok(sender))?;
-        self.close_abandoned(Instant::now());
         if sender.is_open()? {
             return Ok(Some(sender));
         }

@@ -9,9 +9,12 @@ use graywire_os::fork::ProcessLocal;
 use graywire_os::tuning::SEND_RETRY;
 use graywire_rdma::rendezvous::{Loan, Memory};
 use graywire_verbs::VerbsNic;
-use graywire_wire::Time;
 
+use super::stopwatch::Stopwatch;
 use crate::now;
+
+/// Of a longer gap between a caller's polls, only this part of the deadline counts.
+const GAPS_A_DEADLINE: u32 = 4;
 
 /// The thread's side of all loans.
 pub(super) type Rendezvous = graywire_rdma::rendezvous::Rendezvous<VerbsNic>;
@@ -48,14 +51,14 @@ impl Buffer {
     }
 }
 
-/// The loans that one end of a connection has made, by their messages' marks. Each has the time from
+/// The loans that one end of a connection has made, by their messages' marks. Each has the time for
 /// which its return has been awaited.
 #[derive(Default)]
-pub(super) struct Loans(BTreeMap<u64, (Arc<Loan>, Option<Time>)>);
+pub(super) struct Loans(BTreeMap<u64, (Arc<Loan>, Stopwatch)>);
 
 impl Loans {
     pub fn add(&mut self, mark: u64, loan: Arc<Loan>) {
-        self.0.insert(mark, (loan, None));
+        self.0.insert(mark, (loan, Stopwatch::default()));
     }
 
     pub fn first_mark(&self) -> Option<u64> {
@@ -75,14 +78,14 @@ impl Loans {
         filled: Option<&mut usize>,
         deadline: Duration,
     ) -> Result<bool> {
-        let Some((loan, since)) = self.0.get_mut(&mark) else { return Ok(true) };
+        let Some((loan, waited)) = self.0.get_mut(&mark) else { return Ok(true) };
         match (Loan::outcome(loan), filled) {
             (Some(true), Some(filled)) => *filled = loan.length(),
             (Some(_), None) => {}
             (Some(false), Some(_)) if loan.length() > loan.room() => {
                 return Err(too_long(loan.room()));
             }
-            _ => return check_deadline(loan, since, deadline).map(|()| false),
+            _ => return check_deadline(loan, waited, deadline).map(|()| false),
         }
         self.0.remove(&mark);
         Ok(true)
@@ -90,14 +93,16 @@ impl Loans {
 
     /// Fails if the loan of this mark has waited for the network for the whole `deadline`.
     pub fn check(&mut self, mark: u64, deadline: Duration) -> Result<()> {
-        self.0.get_mut(&mark).map_or(Ok(()), |(loan, since)| check_deadline(loan, since, deadline))
+        self.0
+            .get_mut(&mark)
+            .map_or(Ok(()), |(loan, waited)| check_deadline(loan, waited, deadline))
     }
 
     /// Follows a close. Waits for the fences, which only a broken NIC keeps until the `deadline`.
     pub fn recall(&mut self, deadline: Duration) {
-        let until = now() + deadline;
+        let mut waited = Stopwatch::default();
         for (loan, _) in self.0.values_mut() {
-            while Loan::outcome(loan).is_none() && now() < until {
+            while Loan::outcome(loan).is_none() && !is_overdue(&mut waited, deadline) {
                 std::thread::sleep(SEND_RETRY);
             }
             loan.recall();
@@ -105,9 +110,13 @@ impl Loans {
     }
 }
 
-fn check_deadline(loan: &Loan, since: &mut Option<Time>, deadline: Duration) -> Result<()> {
+fn is_overdue(waited: &mut Stopwatch, deadline: Duration) -> bool {
+    waited.read(now(), deadline / GAPS_A_DEADLINE) > deadline
+}
+
+fn check_deadline(loan: &Loan, waited: &mut Stopwatch, deadline: Duration) -> Result<()> {
     let problem = "the NICs have not finished with a message within the deadline";
-    match loan.is_matched() && now() - *since.get_or_insert_with(now) > deadline {
+    match loan.is_matched() && is_overdue(waited, deadline) {
         true => Err(Error::new(ErrorKind::TimedOut, problem)),
         false => Ok(()),
     }

@@ -19,6 +19,8 @@ use super::session::Session;
 
 /// The judge's own tick.
 const TICK: Duration = Duration::from_millis(8);
+/// A review looks at every session, so with thousands of them it is made less often.
+const TIME_A_SESSION: Duration = Duration::from_micros(8);
 const WITNESSES: usize = 3;
 /// The probes for each witness in a tick of a test. At 0.5% a verdict takes some six ticks of them.
 const TEST_FRAMES: u32 = 512;
@@ -26,6 +28,8 @@ const TEST_FRAMES: u32 = 512;
 const TRIAL_FRAMES: u32 = 32;
 /// A quarter as many go for so long after a loss, which is enough to show the next.
 const LOSSY_FOR: Duration = Duration::from_millis(250);
+/// A gap is seen only when a later frame comes, which may be after its sender's timeout.
+const OVERFLOW_SHOWS_WITHIN: Duration = Duration::from_millis(100);
 /// What a suspicion that rests on no lost frame is tested with. They miss 0.5% once in 20,000 times.
 const HUNCH_FRAMES: u32 = 1024;
 /// A test ends after so many with no new loss, which at 0.5% happens once in 30,000 times. A full
@@ -54,6 +58,8 @@ struct Link {
     /// Whether it was out of service as this review began.
     was_out: bool,
     lost_at: Time,
+    /// Until when the frames that fail to come down it may have been dropped by this process's own socket.
+    excused_until: Time,
     /// Its RDMA port's losses, and this process's bytes by it, when the first last grew.
     port: (u64, u64),
 }
@@ -65,6 +71,7 @@ pub(super) struct Links {
     deaths: Vec<(usize, Option<LinkFault>)>,
     budget_frames: u32,
     reviewed_at: Time,
+    interval: Duration,
     /// When the next review is due, which is never while nothing moves.
     pub wake: Time,
 }
@@ -72,14 +79,22 @@ pub(super) struct Links {
 impl Links {
     pub fn new(count: usize) -> Self {
         let (judge, links) = (LinkJudge::new(count), vec![Link::default(); count]);
-        let (reviewed_at, wake) = (Time::ZERO, Time::NEVER);
-        Self { judge, links, deaths: Vec::new(), budget_frames: BUDGET_FRAMES, reviewed_at, wake }
+        let (reviewed_at, interval, wake) = (Time::ZERO, TICK, Time::NEVER);
+        Self {
+            judge,
+            links,
+            deaths: Vec::new(),
+            budget_frames: BUDGET_FRAMES,
+            reviewed_at,
+            interval,
+            wake,
+        }
     }
 
     /// Learns that something has been sent or received. A lone link has nothing to be left for.
     pub fn stir(&mut self, now: Time) {
         if self.links.len() > 1 {
-            self.wake = self.wake.min(now + TICK);
+            self.wake = self.wake.min(now + self.interval);
         }
     }
 
@@ -96,6 +111,11 @@ impl Links {
             let most_bytes = (losses - earlier_losses).saturating_mul(BYTES_PER_LOSS);
             (1..=most_bytes).contains(&(bytes - earlier_bytes)).then(|| self.suspect(link));
         }
+    }
+
+    /// Learns that a socket on this link has dropped frames, since this process was paused or busy.
+    pub fn handle_overflow(&mut self, now: Time, link: usize) {
+        self.links[link].excused_until = now + OVERFLOW_SHOWS_WITHIN;
     }
 
     pub fn handle_carrier_loss(&mut self, link: usize) {
@@ -115,6 +135,7 @@ impl Links {
         let earned = (ticks * EARNED_FRAMES as f32) as u32;
         self.budget_frames = self.budget_frames.saturating_add(earned).min(BUDGET_FRAMES);
         self.wake = Time::NEVER;
+        self.interval = TICK.max(TIME_A_SESSION * sessions.len() as u32);
         sessions.iter_mut().for_each(|it| it.count_misses(now));
         (0..self.links.len()).for_each(|link| self.review_link(now, link, sessions));
         let mut rulings = Vec::new();
@@ -142,7 +163,12 @@ impl Links {
             // A far link that has been blamed explains the path. But it may be a lone witness's.
             let (server, counts) = (session.server(), is_out || session.is_witness_for(link));
             while let Some(it) = session.poll_counts(link) {
-                if counts && let Some(counts) = as_evidence(it.counts, fault) {
+                let is_excused =
+                    it.direction == Direction::Down && now < self.links[link].excused_until;
+                if counts
+                    && !is_excused
+                    && let Some(counts) = as_evidence(it.counts, fault)
+                {
                     has_losses |= counts.lost > 0;
                     self.judge.count(now, link, server, it.direction, counts);
                 }

@@ -16,6 +16,7 @@
 //! | `connection`, `commands` | What callers share with the thread |
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
+//! | `stopwatch` | The time by which deadlines run |
 //! | `links` | Which links are faulty, and when to probe them |
 //! | `driver` | Sockets, turns, verdicts, and the lifelines that tell of a killed peer |
 //! | `status` | What an operator is told, and may order |
@@ -28,6 +29,7 @@ mod lending;
 mod links;
 mod session;
 mod status;
+mod stopwatch;
 mod stream;
 
 use std::sync::atomic::AtomicU32;

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
 use super::lending::Rendezvous;
+use super::stopwatch::Stopwatch;
 use rails::Rail;
 
 /// The multipath layer's streams.
@@ -35,6 +36,15 @@ const KEEP_ALIVE: u64 = 2;
 
 /// While there are standbys, one piece in so many is also sent by one of them.
 const COPIED_EVERY: u64 = 128;
+
+/// Each of the process's sessions adds so much to the longest time between keep-alives, to the wait
+/// before a search for other paths, and to the longest time between the repeats to a peer that answers
+/// by no rail. As in RTCP (RFC 3550), that bounds their sum.
+const KEEP_ALIVE_A_SESSION: Duration = Duration::from_millis(4);
+const PATIENCE_A_SESSION: Duration = Duration::from_millis(1);
+const WAIT_A_SESSION: Duration = Duration::from_micros(250);
+/// A shorter silence slows nothing, so that a lost frame is repeated and a dead rail is left at once.
+const BRIEF_SILENCE: Duration = Duration::from_millis(8);
 
 pub(super) struct Session {
     pub multipath: Multipath<FrameCarrier>,
@@ -46,18 +56,24 @@ pub(super) struct Session {
     server: u64,
     /// Whether it has been given something to send since its last turn.
     pub has_news: bool,
+    /// How many sessions its process has.
+    siblings: u32,
+    /// The first and the latest of the turns in which it has awaited an answer, since the peer was last heard.
+    pub unheard: Option<[Time; 2]>,
     frame_bytes: usize,
     window_bytes: usize,
     /// Pieces that wait for the window, so that their paths are chosen as late as can be.
     queue: VecDeque<PeerMessage>,
     deadline: Duration,
     review_at: Time,
+    /// Gives the next two times.
+    stopwatch: Stopwatch,
     /// When no keep-alive was last unanswered.
-    asked_at: Time,
+    asked_at: Duration,
+    /// How many bytes had been delivered when that last grew, or none were waiting.
+    progress: (u64, Duration),
     sent_pieces: u64,
     sent_bytes: u64,
-    /// How many of those bytes had been delivered when that last grew, or none were waiting.
-    progress: (u64, Time),
     /// If this process is leaving, when it says goodbye whatever is undelivered.
     leaves_by: Time,
     /// Set by a goodbye, from either side.
@@ -100,20 +116,29 @@ impl Session {
             route,
             peer,
             has_news: false,
+            siblings: 0,
+            unheard: None,
             frame_bytes: config.network.frame_bytes,
             window_bytes: config.network.window_bytes(),
             queue: VecDeque::new(),
             deadline,
             review_at: now,
-            asked_at: now,
+            stopwatch: Stopwatch::default(),
+            asked_at: Duration::ZERO,
             sent_pieces: 0,
             sent_bytes: 0,
-            progress: (0, now),
+            progress: (0, Duration::ZERO),
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
             has_departed: false,
             doubted_until: Time::NEVER,
         }
+    }
+
+    /// Learns how many sessions its process has.
+    pub fn set_siblings(&mut self, count: u32) {
+        self.siblings = count;
+        self.multipath.set_patience(PATIENCE_A_SESSION * count);
     }
 
     /// Takes a connection from this process.
@@ -182,7 +207,7 @@ impl Session {
             self.handle(now, message, listeners, lent);
         }
         if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 {
-            (self.doubted_until, self.asked_at) = (Time::NEVER, now);
+            (self.doubted_until, self.asked_at) = (Time::NEVER, self.running_time(now));
         } else if now >= self.doubted_until {
             let cause = format!("the process at {} has been killed", self.route.peer);
             self.connections.values().for_each(|it| drop(it.refusal.set(cause.clone())));
@@ -211,7 +236,7 @@ impl Session {
                 && let Some(piece) = self.queue.pop_front()
             {
                 if self.multipath.undelivered_bytes(PIECES) == 0 {
-                    self.progress = (self.sent_bytes, now);
+                    self.progress = (self.sent_bytes, self.running_time(now));
                 }
                 self.sent_bytes += piece.body.len() as u64;
                 match has_standbys && self.sent_pieces.is_multiple_of(COPIED_EVERY) {
@@ -230,6 +255,8 @@ impl Session {
             self.send(now, (0, 0), Message::Goodbye, Bytes::new());
         }
         self.has_news = false;
+        let since = self.unheard.map_or(now, |[first, _]| first);
+        self.unheard = (!self.multipath.is_drained()).then_some([since, now]);
     }
 
     fn handle(
@@ -293,19 +320,28 @@ impl Session {
         }
     }
 
+    fn review_interval(&self) -> Duration {
+        let longest = LINGER.max(KEEP_ALIVE_A_SESSION * self.siblings);
+        (self.deadline / 20).clamp(Duration::from_millis(1), longest)
+    }
+
+    fn running_time(&mut self, now: Time) -> Duration {
+        self.stopwatch.read(now, 2 * self.review_interval())
+    }
+
     fn keep_alive(&mut self, now: Time) {
-        let interval = (self.deadline / 20).clamp(Duration::from_millis(1), LINGER);
+        let (interval, running_time) = (self.review_interval(), self.running_time(now));
         self.review_at = now + interval;
         if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 && self.ends_at == Time::NEVER {
-            self.asked_at = now;
+            self.asked_at = running_time;
             self.ask(now);
         }
         // A path may carry small frames and lose every large one.
         let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;
         if waiting_bytes == 0 || self.sent_bytes - waiting_bytes > self.progress.0 {
-            self.progress = (self.sent_bytes - waiting_bytes, now);
+            self.progress = (self.sent_bytes - waiting_bytes, running_time);
         }
-        let silence = now - self.progress.1.min(self.asked_at);
+        let silence = running_time - self.progress.1.min(self.asked_at);
         // One interval may pass before a keep-alive is sent, and another before this is looked at.
         let is_unreachable = silence > self.deadline.saturating_sub(2 * interval);
         self.route.is_unreachable.store(is_unreachable, Release);
@@ -353,13 +389,21 @@ impl Session {
         now >= self.ends_at
     }
 
+    /// The multipath layer paces its repeats and checks as for a job of two, so here they back off.
+    fn next_repeat(&self) -> Time {
+        let silent = self.unheard.filter(|&[first, last]| last - first > BRIEF_SILENCE);
+        let wait =
+            |[first, last]: [Time; 2]| last + (last - first).min(WAIT_A_SESSION * self.siblings);
+        self.multipath.next_wake().max(silent.map_or(Time::ZERO, wait))
+    }
+
     pub fn next_wake(&self) -> Time {
         match self.multipath.has_output() {
             true => Time::ZERO,
             false => {
                 let ending =
                     if self.ends_at == Time::NEVER { self.leaves_by } else { self.ends_at };
-                self.multipath.next_wake().min(self.review_at).min(ending).min(self.doubted_until)
+                self.next_repeat().min(self.review_at).min(ending).min(self.doubted_until)
             }
         }
     }

@@ -1,5 +1,7 @@
 //! The NCCL plugin through its C interface, in a ring that checks every byte: see `crates/nccl/tests/ring.c`.
 
+mod stalls;
+
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};

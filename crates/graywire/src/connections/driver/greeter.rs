@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use graywire_net::interface::{self, Interface};
+use graywire_net::interface::Interface;
+use graywire_net::neighbours::Neighbours;
 use graywire_net::socket::DatagramSocket;
 use graywire_os::fork::Unshared;
 use graywire_wire::Time;
@@ -13,34 +14,43 @@ use nix::sys::socket::ControlMessageOwned::{Ipv4RecvErr, Ipv6RecvErr};
 use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 
 use super::lifelines;
+use crate::connections::stopwatch::Stopwatch;
 use crate::now;
 
+/// For how long a round's answer is awaited, which is also the time between the first rounds.
 const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+/// That time doubles after each so many rounds, so many times.
+const ROUNDS_A_DOUBLING: u32 = 4;
+const MOST_DOUBLINGS: u32 = 4;
 
 /// The repeats of one greeting, by every NIC. They wait for no answer, as a session's transport
 /// would on a rail that has been silent.
 #[derive(Default)]
 pub(super) struct Rounds {
     pub due_at: Time,
+    pub awaited_until: Time,
     count: u32,
+    stopwatch: Stopwatch,
 }
 
 impl Rounds {
-    /// How long they have gone on. They are counted, not timed, so a pause of this process is not.
-    pub fn span(&self) -> Duration {
-        GREETING_INTERVAL * self.count
+    /// How long they have gone on since the first.
+    pub fn span(&mut self, now: Time) -> Duration {
+        if self.count == 0 { Duration::ZERO } else { self.stopwatch.read(now, self.interval()) }
     }
 
-    /// Sends the next round of `datagram` to the process that has this `port` at these `addresses`.
-    pub fn send(&mut self, greeters: &[Greeter], datagram: &[u8], addresses: &[IpAddr], port: u16) {
-        let (round, here) = (self.count as usize, interface::all());
+    /// Begins the next round, and yields which of the peer's `addresses` each NIC is to greet.
+    pub fn begin(&mut self, now: Time, addresses: &[IpAddr]) -> impl Iterator<Item = IpAddr> {
+        let round = self.count as usize;
+        self.count = self.count.saturating_add(1);
+        (self.due_at, self.awaited_until) = (now + self.interval(), now + GREETING_INTERVAL);
+        self.span(now);
         // Every other round keeps to the rails, and the rest try each way across them in turn.
-        let turned =
-            addresses.iter().cycle().skip(round % 2 * (round / 2) % addresses.len().max(1));
-        for (greeter, &to) in greeters.iter().zip(turned) {
-            greeter.send(datagram, (to, port).into(), &here);
-        }
-        (self.due_at, self.count) = (now() + GREETING_INTERVAL, self.count.saturating_add(1));
+        addresses.iter().copied().cycle().skip(round % 2 * (round / 2) % addresses.len().max(1))
+    }
+
+    fn interval(&self) -> Duration {
+        GREETING_INTERVAL * (1 << (self.count / ROUNDS_A_DOUBLING).min(MOST_DOUBLINGS))
     }
 }
 
@@ -53,6 +63,7 @@ pub(super) struct Greeter {
     /// Its interface's place among the process's.
     pub index: usize,
     options: DatagramSocket,
+    neighbours: Neighbours,
     /// The interface that it keeps to, if the process has several.
     interface: Option<String>,
 }
@@ -73,7 +84,8 @@ impl Greeter {
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvErr, &true),
         };
         let listener = lifelines::listen((address.ip(), port).into())?;
-        Ok((Self { socket, listener, address: address.ip(), index, options, interface }, port))
+        let (address, neighbours) = (address.ip(), Neighbours::default());
+        Ok((Self { socket, listener, address, index, options, neighbours, interface }, port))
     }
 
     /// If the next error that ICMP has brought says that a port is closed: where, and how much of the datagram it quotes.
@@ -90,9 +102,12 @@ impl Greeter {
     }
 
     /// `here` is all of the machine's interfaces, since a datagram for one of those must be free to loop back.
-    pub fn send(&self, datagram: &[u8], to: SocketAddr, here: &[Interface]) {
+    pub fn send(&mut self, datagram: &[u8], to: SocketAddr, here: &[Interface]) {
         let is_here = here.iter().any(|it| it.address == to.ip());
         self.options.leave_by(self.interface.as_deref().filter(|_| !is_here));
+        if !self.neighbours.admit(now(), &self.options, to, true) {
+            return;
+        }
         // The first try may only report an earlier datagram's error. It is sent again later if it is lost.
         let _ = self.socket.send_to(datagram, to).or_else(|_| self.socket.send_to(datagram, to));
     }
@@ -100,6 +115,8 @@ impl Greeter {
 
 #[cfg(test)]
 mod tests {
+    use graywire_net::interface;
+
     use super::*;
 
     #[test]

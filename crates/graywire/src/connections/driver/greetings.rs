@@ -1,7 +1,7 @@
-//! Starts sessions: proposes them to other processes, and answers theirs. Tells of moved sockets.
+//! Reads greetings: answers other processes' proposals, starts sessions, and follows moved sockets.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
@@ -9,94 +9,33 @@ use graywire_net::pci::Distance;
 use graywire_net::shared::FarEnd;
 use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
-use graywire_wire::{Key, Time};
+use graywire_wire::Key;
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 
 use super::greeter::{Greeter, Rounds};
+use super::proposals::Proposal;
 use super::{Driver, GREETINGS, Peer};
-use crate::connections::connection::Connections;
-use crate::connections::handshake::{Greeting, Handle, Near, RECEIVER, SENDER, Target, Terms};
+use crate::connections::handshake::{Greeting, Near, RECEIVER, Terms};
 use crate::connections::session::Session;
-use crate::{fresh_key, now};
+use crate::now;
 
-/// A session that has been proposed and not yet answered.
-pub(super) struct Proposal {
-    handle: Handle,
-    greeting: Greeting,
-    pub pool: usize,
-    pub connections: Connections,
-    rounds: Rounds,
-    /// The peer's addresses that have not said that its port is closed. A firewall may say so of one rail.
-    hopes: Vec<IpAddr>,
-}
+/// How many datagrams one turn reads from a greeter at most, so that a flood leaves time for payload.
+const READS_A_TURN: usize = 256;
 
 impl Driver {
-    /// The proposal to the target's process in its class and by its rail, which is made if there is none.
-    pub(super) fn propose(&mut self, target: Target) -> io::Result<&mut Proposal> {
-        let session_of = |it: &Proposal| it.greeting.session(it.handle.secret);
-        let known = self.proposals.iter().find(|(_, it)| session_of(it) == target.session());
-        let Target { handle, class } = target;
-        let token = match known {
-            Some((&token, _)) => token,
-            None => {
-                let token = fresh_key().map_err(io::Error::other)?.tag("token", &[]) << 1
-                    | u64::from(SENDER);
-                let pool = self.pool_for(class, &handle.addresses)?;
-                let greeting = self.greeting(token, pool, handle.near);
-                let (connections, rounds) = (Connections::default(), Rounds::default());
-                let hopes = handle.addresses.clone();
-                let proposal = Proposal { handle, greeting, pool, connections, rounds, hopes };
-                self.proposals.insert(token, proposal);
-                token
-            }
-        };
-        self.proposals.get_mut(&token).ok_or(io::ErrorKind::NotFound.into())
-    }
-
-    /// Repeats the proposals and the news of moves, and returns when that is next due.
-    pub(super) fn greet(&mut self) -> Time {
-        self.proposals.retain(|_, proposal| {
-            let Proposal { handle, greeting, connections, .. } = proposal;
-            if proposal.rounds.span() > self.settings.deadline {
-                let refusal = format!(
-                    "none of {:?} has answered on UDP port {} within the deadline; is GRAYWIRE_KEY the same there?",
-                    handle.addresses, handle.port
-                );
-                connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
-            } else if proposal.hopes.is_empty() {
-                let refusal = format!(
-                    "{:?} say that UDP port {} is closed: the peer has exited, or a firewall rejects it",
-                    handle.addresses, handle.port
-                );
-                connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
-            } else if now() >= proposal.rounds.due_at {
-                let datagram = greeting.seal(handle.key(self.settings.key));
-                proposal.rounds.send(&self.greeters, &datagram, &handle.addresses, handle.port);
-            }
-            !connections.is_empty()
-        });
-        let mut due_at =
-            self.proposals.values().map(|it| it.rounds.due_at).fold(Time::NEVER, Time::min);
-        for Peer { announcing, greeting, other, key, .. } in self.peers.values_mut() {
-            let Some(rounds) = announcing else { continue };
-            if now() >= rounds.due_at {
-                let addresses = other.nics.iter().map(SocketAddr::ip);
-                let addresses = Vec::from_iter(addresses.filter(|it| !it.is_unspecified()));
-                rounds.send(&self.greeters, &greeting.seal(*key), &addresses, other.port);
-            }
-            due_at = due_at.min(rounds.due_at);
-        }
-        due_at
-    }
-
     pub(super) fn read_greetings(&mut self) {
         let mut datagram = [0; 2048];
         for index in 0..self.greeters.len() {
-            if let Some((by, length)) = self.greeters[index].read_refusal(&mut datagram) {
-                self.handle_refusal(by, &datagram[..length]);
-            }
-            if let Ok((length, from)) = self.greeters[index].socket.recv_from(&mut datagram) {
-                self.handle_greeting(index, from, &datagram[..length]);
+            for _ in 0..READS_A_TURN {
+                let read = self.greeters[index].socket.recv_from(&mut datagram);
+                if let Ok((length, from)) = read {
+                    self.handle_greeting(index, from, &datagram[..length]);
+                } else if let Some((by, length)) = self.greeters[index].read_refusal(&mut datagram)
+                {
+                    self.handle_refusal(by, &datagram[..length]);
+                } else {
+                    break;
+                }
             }
             self.lifelines.accept(&self.greeters[index].listener);
         }
@@ -128,28 +67,19 @@ impl Driver {
         Ok(())
     }
 
-    /// It must quote the greeting's tag, which only someone on the path has seen.
-    fn handle_refusal(&mut self, by: IpAddr, quoted: &[u8]) {
-        for Proposal { handle, greeting, hopes, .. } in self.proposals.values_mut() {
-            if quoted.len() >= size_of::<u64>()
-                && greeting.seal(handle.key(self.settings.key)).starts_with(quoted)
-            {
-                hopes.retain(|&it| it != by);
-            }
+    /// The key of what the side that has this `token` says.
+    fn key_of(&self, token: u64) -> Option<Key> {
+        match token & 1 == u64::from(RECEIVER) {
+            true => (self.proposals.get(&(token ^ 1)).map(|it| it.handle.key(self.settings.key)))
+                .or_else(|| Some(self.peers.get(self.numbers.get(&(token ^ 1))?)?.key)),
+            false => Some(self.key),
         }
     }
 
     fn handle_greeting(&mut self, index: usize, from: SocketAddr, datagram: &[u8]) -> Option<()> {
-        let session_of =
-            |token: u64| self.peers.iter().find(|(_, it)| it.greeting.token == token ^ 1);
-        let key_of = |token: u64| match token & 1 == u64::from(RECEIVER) {
-            true => (self.proposals.get(&(token ^ 1)).map(|it| it.handle.key(self.settings.key)))
-                .or_else(|| Some(session_of(token)?.1.key)),
-            false => Some(self.key),
-        };
-        let other = Greeting::open(datagram, key_of)?;
-        let (token, key) = (other.token ^ 1, key_of(other.token)?);
-        let peer = if let Some((&number, _)) = session_of(other.token) {
+        let other = Greeting::open(datagram, |token| self.key_of(token))?;
+        let (token, key) = (other.token ^ 1, self.key_of(other.token)?);
+        let peer = if let Some(&number) = self.numbers.get(&token) {
             self.peers.get_mut(&number)?
         } else if let Some(Proposal { handle, greeting, pool, connections, .. }) =
             self.proposals.remove(&token)
@@ -170,7 +100,7 @@ impl Driver {
         let (number, to) = (peer.greeting.number, (from.ip(), other.port).into());
         let answer = peer.handle_greeting(other);
         self.lifelines.attach(number, self.greeters[index].index, to);
-        self.greeters[index].send(&answer?, from, &interface::all());
+        self.greeters[index].send(&answer?, from, &self.here);
         Some(())
     }
 
@@ -181,7 +111,7 @@ impl Driver {
         }
     }
 
-    fn greeting(&mut self, token: u64, pool: usize, near: Near) -> Greeting {
+    pub(super) fn greeting(&mut self, token: u64, pool: usize, near: Near) -> Greeting {
         self.sessions = self.sessions.wrapping_add(1);
         let pool = &self.pools[&pool];
         Greeting {
@@ -219,6 +149,7 @@ impl Driver {
     ) -> &mut Peer {
         interface::follow_peer(&mut self.interfaces, &self.settings, &other.nics);
         let (number, terms) = (greeting.number, Terms::agree(&greeting, other, key));
+        self.numbers.insert(greeting.token, number);
         let heap = Arc::new(self.heap.clone());
         let mut session = Session::new((number, &terms), self.settings.deadline, heap, now());
         self.verdicts.values().for_each(|it| session.handle_verdict(now(), it.verdict));
@@ -265,12 +196,13 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
+    use std::net::{IpAddr, UdpSocket};
     use std::time::Duration;
 
     use super::*;
     use crate::Settings;
     use crate::connections::Node;
+    use crate::connections::handshake::Handle;
     use graywire_os::ports;
 
     /// Connects to a peer whose port is closed on the first so many of its two addresses, and silent on any other.

@@ -4,6 +4,7 @@ mod greeter;
 mod greetings;
 mod lifelines;
 mod pools;
+mod proposals;
 mod reports;
 pub mod thread;
 mod verdicts;
@@ -17,7 +18,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_engine::{NicLoad, Snapshot};
-use graywire_net::interface::Interface;
+use graywire_net::interface::{self, Interface};
 use graywire_net::pci::{self, Place};
 use graywire_net::shared::FarEnd;
 use graywire_os::error::During;
@@ -43,9 +44,9 @@ use crate::flight::Recorder;
 use crate::machine::Guest;
 use crate::{Error, Settings, fresh_key, now};
 use greeter::{Greeter, Rounds};
-use greetings::Proposal;
 use lifelines::Lifelines;
 use pools::Pool;
+use proposals::Proposal;
 use verdicts::Standing;
 
 /// What the poller calls its descriptors.
@@ -77,6 +78,8 @@ pub(super) struct Driver {
     interfaces: Vec<Interface>,
     /// Where each is in the PCI tree.
     places: Vec<Place>,
+    /// All of the machine's addresses, as of the last notice of a change. A look at them is slow.
+    here: Vec<Interface>,
     key: Key,
     heap: SharedHeap,
     state: Arc<ProcessLocal<DriverState>>,
@@ -93,6 +96,8 @@ pub(super) struct Driver {
     turns: usize,
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<PeerId, Peer>,
+    /// Each of those by this side's token.
+    numbers: FxHashMap<u64, PeerId>,
     carrier: Option<CarrierMonitor>,
     machine: Option<Guest>,
     /// Where those two and the agent leave their news.
@@ -142,6 +147,8 @@ pub(super) fn open(
         turns: 0,
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
+        numbers: FxHashMap::default(),
+        here: Vec::new(),
         carrier: CarrierMonitor::of(&interfaces),
         machine: Guest::join(&interfaces, news.clone()).during("joining the machine's ranks")?,
         news,
@@ -276,6 +283,7 @@ impl Driver {
         self.turns = self.turns.wrapping_add(1);
         let first = self.turns % due.len().max(1);
         due.rotate_left(first);
+        let siblings = (self.peers.len() + self.proposals.len()) as u32;
         for number in due {
             let Some(peer) = self.peers.get_mut(&number) else { continue };
             let Some(pool) = self.pools.get_mut(&peer.pool) else { continue };
@@ -286,6 +294,7 @@ impl Driver {
             peer.heard_at = None;
             let (session, sockets) = (&mut peer.session, &mut pool.sockets);
             let (was_blocked, at) = (sockets.is_blocked(), now());
+            session.set_siblings(siblings);
             session.advance(began);
             peer.wake = match sockets.transmit(&peer.far, session, at) {
                 true => at,
@@ -295,6 +304,7 @@ impl Driver {
             if session.has_ended(began) {
                 session.close_all(at, &mut self.lent);
                 self.retired.count(&session.counters());
+                self.numbers.remove(&peer.greeting.token);
                 self.peers.remove(&number);
                 self.lifelines.detach(number);
             }
@@ -307,6 +317,7 @@ impl Driver {
 
     fn read_addresses(&mut self) {
         self.carrier.iter_mut().for_each(|it| it.serve(&self.news));
+        self.here = interface::all();
         self.read_news();
     }
 
@@ -407,6 +418,6 @@ impl Peer {
     fn handle_input(&mut self, now: Time) {
         let is_receiver = self.secret.is_none();
         self.heard_at = self.heard_at.or((is_receiver && self.wake > now).then_some(now));
-        self.wake = Time::ZERO;
+        (self.wake, self.session.unheard) = (Time::ZERO, None);
     }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 
 use graywire_net::Carriers;
-use graywire_net::interface::{self, Interface};
+use graywire_net::interface::Interface;
 use graywire_net::shared::SharedSockets;
 use graywire_net::socket::DatagramSocket;
 use graywire_os::tuning::UNSENT_BYTES;
@@ -28,7 +28,7 @@ impl Driver {
     /// The name of the pool for a peer that has these `addresses`, which is opened if need be.
     pub(super) fn pool_for(&mut self, class: u8, addresses: &[IpAddr]) -> io::Result<usize> {
         // Datagrams for this machine must be free to loop back.
-        let is_local = interface::all().iter().any(|it| addresses.contains(&it.address));
+        let is_local = self.here.iter().any(|it| addresses.contains(&it.address));
         let pool = usize::from(class) << 1 | usize::from(is_local);
         if self.pools.contains_key(&pool) {
             return Ok(pool);
@@ -78,12 +78,15 @@ impl Driver {
     pub(super) fn read_socket(&mut self, now: Time, token: u64) {
         let (place, rails) = ((token - FIRST_SOCKET) as usize, self.interfaces.len());
         let Some(pool) = self.pools.get_mut(&(place / rails)) else { return };
-        pool.sockets.receive(place % rails, |arrival| {
+        let has_overflowed = pool.sockets.receive(place % rails, |arrival| {
             if let Some(peer) = self.peers.get_mut(&arrival.number) {
                 arrival.give_to(peer.session.carrier(place % rails));
                 peer.handle_input(now);
             }
         });
+        if has_overflowed && !pool.is_local {
+            self.links.handle_overflow(now, place % rails);
+        }
     }
 
     /// Moves the sockets on the interface of this `index` to its new address, and tells the peers.

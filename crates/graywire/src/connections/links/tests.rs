@@ -1,5 +1,7 @@
 //! A ring of servers in virtual time, each of which sends to the next. A rail delivers in 100 µs.
 
+mod last_links;
+
 use bytes::Bytes;
 use fastrand::Rng;
 use graywire_net::Carriers;
@@ -38,6 +40,8 @@ struct Ring {
     random: Rng,
     /// The bytes that the near rail has carried, and that all have.
     bytes: [usize; 2],
+    /// For each of server 1's links, the share that it loses of the frames that have at least so many bytes.
+    faults: [(f32, usize); RAILS],
 }
 
 impl Ring {
@@ -62,7 +66,8 @@ impl Ring {
         };
         let servers = senders.into_iter().zip(receivers).map(server).collect();
         let random = Rng::with_seed(seed);
-        let mut ring = Self { now: Time::ZERO, servers, is_hidden, random, bytes: [0; 2] };
+        let (bytes, faults) = Default::default();
+        let mut ring = Self { now: Time::ZERO, servers, is_hidden, random, bytes, faults };
         ring.run((50 + seed as u32 % 20) * MILLISECOND);
         ring
     }
@@ -129,7 +134,9 @@ impl Ring {
             self.bytes =
                 [self.bytes[0] + usize::from(rail == NEAR) * length, self.bytes[1] + length];
             self.servers[from].sent_bytes += usize::from(rail == NEAR) * length;
-            if self.random.f32() >= loss {
+            let (share, least_bytes) = self.faults[rail];
+            let is_struck = [from, to].contains(&1) && length >= least_bytes;
+            if self.random.f32() >= loss + if is_struck { share } else { 0.0 } {
                 self.servers[to].sessions[1 - session]
                     .carrier(rail)
                     .handle_frame(now, &frame[..length]);
@@ -277,6 +284,26 @@ fn a_pause_of_a_link_or_of_a_process_is_no_verdict() {
         }
         assert!(ring.rulings().is_empty(), "{count} {is_hidden} {:?}", ring.rulings());
     }
+}
+
+#[test]
+fn a_paused_peer_is_sent_no_probes() {
+    let mut ring = Ring::new(3, false, 1);
+    ring.servers[1].stopped_until = Time::NEVER;
+    ring.run(5 * PROMISED);
+    let mut sessions = ring.servers.iter().flat_map(|it| &it.sessions);
+    assert!(sessions.all(|it| it.rails.iter().all(|it| it.probe_bytes == 0)));
+}
+
+#[test]
+fn what_a_full_socket_drops_is_not_held_against_its_link() {
+    let mut ring = Ring::new(3, false, 1);
+    ring.servers[1].loss = [0.0, 0.05];
+    for _ in 0..100 {
+        ring.servers[1].links.handle_overflow(ring.now, NEAR);
+        ring.run(10 * MILLISECOND);
+    }
+    assert!(ring.servers[1].rulings.is_empty(), "{:?}", ring.rulings());
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub struct Rail {
     /// How many of the first have gone, of which the peer has not been told.
     unreported_frames: u32,
     /// The bytes of all its probes, and the most that it has been said to have sent beside those.
-    probe_bytes: u64,
+    pub probe_bytes: u64,
     payload_bytes: Cell<u64>,
 }
 
@@ -57,8 +57,9 @@ impl Rail {
         self.payload_bytes.get()
     }
 
+    /// Whether it is silent though the peer is not. A paused peer's silence says nothing of any link.
     pub fn is_silent(&self) -> bool {
-        self.is_silent || self.far_misses > 0
+        self.misses.max(self.far_misses) > 0
     }
 
     pub fn is_dead(&self) -> bool {

@@ -171,3 +171,25 @@ fn the_fuzzers_seeds_still_begin_with_a_greeting() {
         exercise(&seed);
     }
 }
+
+#[test]
+fn a_pause_of_both_ends_is_no_silence_however_long_and_a_dead_network_still_is() {
+    let mut pair = Pair::new();
+    pair.ends.iter_mut().for_each(|it| it.0.deadline = 2 * LINGER);
+    let is_unreachable = |pair: &Pair| pair.ends.iter().any(|it| it.0.is_unreachable());
+    for ticks in 0..8 {
+        let piece = Message::Piece { number: ticks.into(), part: Part::Last };
+        pair.ends[0].0.send(pair.now, (1, 1), piece, Bytes::from_static(&[7; 50_000]));
+        pair.ends[1].0.ask(pair.now);
+        pair.is_dead = [true; RAILS];
+        pair.run(ticks * TICK);
+        (pair.now, pair.is_dead) = (pair.now + 1000 * LINGER, [false; RAILS]);
+        for _ in 0..2000 {
+            pair.run(TICK);
+            assert!(!is_unreachable(&pair), "{ticks}");
+        }
+    }
+    pair.is_dead = [true; RAILS];
+    pair.run(2 * LINGER + 100 * MILLISECOND);
+    assert!(is_unreachable(&pair));
+}
