@@ -19,7 +19,7 @@ from test_documented_loops import printed
 from test_memory_strategy import fit
 from test_memory_trainer import outcome, trainer_of
 from torch.distributed.checkpoint.state_dict import get_state_dict
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import graywire.torch.checkpoint as checkpoint
 
@@ -93,6 +93,37 @@ def test_a_sharded_save_is_restored_on_more_ranks_and_into_replicas(site):  # no
     saved = site.run("AB", save)
     assert site.run("ABCD", lambda: load("sharded")) == saved
     assert site.run("A", lambda: load("replicas")) == saved
+
+
+@pytest.mark.parametrize("has_mesh", [False, True])
+def test_flat_parameters_are_restored_with_an_outline_or_without(site, has_mesh):  # noqa: F811
+    def make():
+        mesh = dist.DeviceMesh("cpu", range(2)) if has_mesh else None
+        # With no GPU, PyTorch cannot load a `ShardedTensor` of which some rank has no part.
+        torch.manual_seed(0)
+        model = FullyShardedDataParallel(
+            torch.nn.Linear(4, 2), device_id=torch.device("cpu"), device_mesh=mesh
+        )
+        return model, OPTIMIZERS["adam"](model.parameters())
+
+    def go(model, optimizer, steps):
+        for step in steps:
+            model(rows(4, step)).square().mean().backward(), optimizer.step(), optimizer.zero_grad()
+        return bits(list(model.parameters()))
+
+    def main():
+        go(*(first := make()), range(2))
+        by_name = dict(zip(("model", "optimizer"), get_state_dict(*first), strict=True))
+        for name, state in ("new", checkpoint.state_of(*first)), ("old", by_name):
+            dcp.save(state, storage_writer=checkpoint.Writer(site.path / name, memory=site.memory))
+        expected = go(*first, range(2, 4))
+        for name in "new", "old":
+            checkpoint.restore(
+                checkpoint.Reader(site.path / name, memory=site.memory), *(own := make())
+            )
+            assert go(*own, range(2, 4)) == expected
+
+    site.run("AB", main)
 
 
 def test_the_pages_loop_goes_on_with_all_of_its_optimizers_state(site):  # noqa: F811

@@ -15,6 +15,7 @@ from lightning.pytorch.callbacks import Callback, ModelCheckpoint
 from lightning.pytorch.strategies import DDPStrategy
 
 from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
 from graywire.torch.checkpoint._series import Note, Series, check_steps
 from graywire.torch.checkpoint._state import is_plain, shared_by_replicas
@@ -51,7 +52,7 @@ class MemoryStrategy(DDPStrategy):  # type: ignore[misc]
     def ckpt_path(self) -> Path | None:
         """The folder, if it has a checkpoint or names one of Lightning's own."""
         folder = self._series.folder
-        if _disk.look(folder).on_disk:
+        if _disk.exists(folder):
             return folder
         note = self._usable_note()
         return folder if note and note.covers(None) and self._is_further(note, 0) else None
@@ -107,14 +108,14 @@ class MemoryStrategy(DDPStrategy):  # type: ignore[misc]
                 saved.load(state)
                 self._saver.place = checkpoint.pop(_PLACE, {})
                 return checkpoint
-        if not note:
+        if not (note and note.path):
             raise FileNotFoundError(f"there is no checkpoint in {series.folder}")
-        return super().load_checkpoint(note.path, weights_only)
+        return super().load_checkpoint(_current(note.path), weights_only)
 
     def _usable_note(self) -> Note | None:
         """If a run's origin is gone, the load must fail: the folder's save is another run's."""
         note = self._series.read_note()
-        if note and note.path and (note.is_origin or get_filesystem(note.path).exists(note.path)):
+        if note and note.path and (note.is_origin or _exists(note.path)):
             return note
         return None
 
@@ -297,6 +298,14 @@ class _Saver(Callback):  # type: ignore[misc]
             self._written = {it: self._written[it] for it in self._ahead}
         options = {"disk": disk, "place": place}
         trainer.save_checkpoint(self._series.folder, False, storage_options=options)
+
+
+def _current(path: str) -> str:
+    return path if "://" in path else str(current(Path(path)))
+
+
+def _exists(path: str) -> bool:
+    return bool(get_filesystem(path).exists(_current(path)))
 
 
 def _lasting(path: Any) -> str:

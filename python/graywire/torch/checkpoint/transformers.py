@@ -13,6 +13,7 @@ from transformers import EarlyStoppingCallback, Trainer, TrainerState
 from transformers.trainer import SCHEDULER_NAME, TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 
+from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
 from graywire.torch.checkpoint._series import Note, Series, check_steps
 from graywire.torch.checkpoint._state import Saved, state_of
@@ -74,7 +75,9 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         self._begin()
         with tempfile.TemporaryDirectory() as folder:
             if resume_from_checkpoint is True:
-                resume_from_checkpoint = self._furthest(folder)
+                if resume_from_checkpoint := self._furthest(folder):
+                    # This host may remember the folder as it was while it was being written.
+                    current(Path(resume_from_checkpoint))
             elif resume_from_checkpoint:
                 self._named = os.path.abspath(resume_from_checkpoint)
             return super().train(resume_from_checkpoint, *arguments, **named)
@@ -121,11 +124,10 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
 
     def _checkpoints(self) -> list[_Own]:
         found = []
-        # Trainer writes this file last, and a host may have been lost before or meanwhile.
-        for file in (
-            Path(self.args.output_dir).absolute().glob(f"checkpoint-*/{TRAINER_STATE_NAME}")
-        ):
-            if not (step := file.parent.name.removeprefix("checkpoint-")).isdecimal():
+        for folder in current(Path(self.args.output_dir).absolute()).glob("checkpoint-*"):
+            # Trainer writes this file last, and a host may have been lost before or meanwhile.
+            step, file = folder.name.removeprefix("checkpoint-"), folder / TRAINER_STATE_NAME
+            if not (step.isdecimal() and current(file).exists()):
                 continue
             try:
                 state = json.loads(file.read_bytes())
