@@ -4,7 +4,7 @@
 
 **Found by.** A reader of the code, who listed it as unproved.
 
-**How it showed.** It had not shown, since NFS had never been tried. On real clients with long caches, a save that met another host's worked from a cached `.metadata`.
+**How it showed.** It had not shown, since NFS had never been tried. On real clients with long caches, hosts disagreed on which of two such saves was the folder's.
 
 **Cause.** A save fences earlier ones by listing their drafts, and then reads `.metadata`. Both could come from a cache.
 
