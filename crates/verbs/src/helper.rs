@@ -29,6 +29,9 @@ const READ_INTERVAL: Duration = Duration::from_millis(20);
 /// On a slow processor they are read less often, so that a NIC's reading takes 1% of it at most.
 const INTERVAL_PER_COST: u32 = 100;
 
+/// How often a device that is missing is looked for.
+const OPEN_INTERVAL: Duration = Duration::from_millis(500);
+
 pub(crate) enum Command {
     Create(QueuePairId, Rights),
     /// With its own traffic class, or else the rail's.
@@ -101,8 +104,19 @@ impl Helper {
 
     pub fn serve(mut self, commands: Receiver<Command>) {
         let (mut read_at, mut interval) = (Instant::now(), READ_INTERVAL);
+        let mut opened_at = Instant::now();
         loop {
-            let wait = if self.queue_pairs.is_empty() { Duration::MAX } else { interval };
+            // No buffer has a key for a missing device, so no queue pair would be asked of it.
+            let is_missing = self.shared.device.lock().is_none();
+            if is_missing && opened_at.elapsed() >= OPEN_INTERVAL {
+                let _ = self.device();
+                opened_at = Instant::now();
+            }
+            let wait = match self.queue_pairs.is_empty() {
+                true if is_missing => OPEN_INTERVAL,
+                true => Duration::MAX,
+                false => interval,
+            };
             match commands.recv_timeout(wait) {
                 Ok(command) => self.obey(command),
                 Err(RecvTimeoutError::Timeout) => {}

@@ -32,7 +32,7 @@ pub struct VerbsNic {
 
 impl VerbsNic {
     /// Registers `arena` with the port, which blocks. A rail that is down may have no GID to be found
-    /// by. So unless it `is_up`, that waits for its first queue pair, and no error comes now.
+    /// by. So unless it `is_up`, its thread does that once it can, and no error comes now.
     pub fn open(rail: Rail, arena: Arena, is_up: bool) -> io::Result<Self> {
         let ((commands, orders), (answers, replies)) = (mpsc::channel(), mpsc::channel());
         let mut helper = Helper::new(rail, arena, answers)?;

@@ -3,7 +3,7 @@
 
 SHORT+=(the_plugin_through_a_dead_and_a_late_link the_plugin_follows_a_nic_to_another_address)
 SHORT+=(the_plugin_on_a_trusted_fabric the_plugin_names_a_gray_link_and_takes_it_back)
-SHORT+=(the_plugin_opens_a_device_again_after_its_reset)
+SHORT+=(the_plugin_opens_a_device_again_after_its_reset the_plugin_opens_a_device_that_was_down)
 
 # start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API, and have a channel
 # on each rail.
@@ -72,6 +72,14 @@ test_the_plugin_opens_a_device_again_after_its_reset() {
     await_line 0 'the device has been reset'
     await_line 1 'the device has been reset'
     await_calls 2
+    await_rdma 1
+    finish_ring
+}
+
+test_the_plugin_opens_a_device_that_was_down() {
+    on 1 ip link set rail1 down
+    start_ring
+    on 1 ip link set rail1 up
     await_rdma 1
     finish_ring
 }
