@@ -113,6 +113,9 @@ fn log(level: c_int, text: &str) {
 fn guard(call: impl FnOnce() -> Result<()>) -> c_int {
     let report = |error: Error| {
         log(LOG_WARN, &error.to_string());
+        if let Ok(plugin) = plugin() {
+            plugin.node.set_aborted(true);
+        }
         match error.kind() {
             ErrorKind::TimedOut | ErrorKind::ConnectionReset | ErrorKind::NotConnected => {
                 REMOTE_ERROR
@@ -237,7 +240,10 @@ fn open(out: Out<Option<Box<Comm>>>, make: impl FnOnce(&Plugin) -> Result<Option
     guard(|| {
         *out = make(plugin()?)?.map(Comm::new).map(Box::new);
         match out {
-            Some(_) => _ = OPEN_COMMS.fetch_add(1, Relaxed),
+            Some(_) => {
+                OPEN_COMMS.fetch_add(1, Relaxed);
+                plugin()?.node.set_aborted(false);
+            }
             // NCCL asks in a tight loop, and may be keeping the plugin's thread from a core.
             None => std::thread::yield_now(),
         }
@@ -389,6 +395,9 @@ unsafe extern "C" fn test(
 /// A process may end at once after its last close, and without running its exit handlers.
 extern "C" fn close(comm: Option<Box<Comm>>) -> c_int {
     guard(|| {
+        if comm.as_ref().is_some_and(|it| it.is_unfinished()) {
+            plugin()?.node.set_aborted(true);
+        }
         if comm.is_some_and(|it| !it.is_inherited()) && OPEN_COMMS.fetch_sub(1, Relaxed) == 1 {
             plugin()?.node.flush();
         }

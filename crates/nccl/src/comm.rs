@@ -54,6 +54,11 @@ impl Comm {
         self.0.is_inherited()
     }
 
+    /// Whether a request is open, or was when its buffer was taken back. At a close, that is an abort.
+    pub fn is_unfinished(&self) -> bool {
+        self.queue().is_ok_and(|it| !it.requests.is_empty())
+    }
+
     /// # Safety
     /// The `bytes` at `data` must be this connection's to read or to write until the request is done, or the
     /// region is recalled, or the connection is closed. The region must last as long.

@@ -29,8 +29,12 @@ pub(super) enum Command {
     Send(Arc<Connection>, Message, Bytes),
     /// Lends the buffer of the piece of this number.
     Lend(Arc<Connection>, u64, Arc<Loan>, Role),
-    /// Drops the sender once all has been delivered, after ending every session if so asked.
-    Flush(bool, mpsc::Sender<()>),
+    /// Drops `done` once all has been delivered or given up, after ending every session if so asked.
+    Flush {
+        is_leaving: bool,
+        is_aborted: bool,
+        done: mpsc::Sender<()>,
+    },
 }
 
 pub enum Role {

@@ -32,8 +32,8 @@ mod status;
 mod stopwatch;
 mod stream;
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, mpsc};
 
 use graywire_os::error::During;
@@ -77,6 +77,7 @@ pub struct Node {
     handle: Handle,
     /// How many senders it has made.
     senders: AtomicU32,
+    is_aborted: AtomicBool,
     rdma: RdmaSettings,
     registrar: ProcessLocal<Registrar>,
 }
@@ -134,6 +135,7 @@ impl Node {
             heap: ProcessLocal::new(heap),
             handle,
             senders: 0.into(),
+            is_aborted: false.into(),
             rdma: settings.rdma,
             registrar,
         })
@@ -217,9 +219,16 @@ impl Node {
         self.rdma.gpu_direct
     }
 
-    /// Waits, for a second at most, until peers have all that they were told. No kernel sends it after an exit.
+    /// Waits until peers have all that they were told, since no kernel sends it after an exit. It waits
+    /// for a second at most, but for a completed send until its peer has died or the deadline has passed.
     pub fn flush(&self) {
         self.wait_for_delivery(false);
+    }
+
+    /// Says whether the caller has given up its work, as at an abort or after an error. Nobody then needs
+    /// its completed sends, and no flush waits longer for them than for the rest.
+    pub fn set_aborted(&self, is_aborted: bool) {
+        self.is_aborted.store(is_aborted, Relaxed);
     }
 
     /// As [`flush`](Self::flush), and then tells every peer that this process is leaving.
@@ -239,8 +248,12 @@ impl Node {
     fn wait_for_delivery(&self, is_leaving: bool) {
         if !self.is_inherited() {
             let (done, wait) = mpsc::channel();
-            self.commands.post(Command::Flush(is_leaving, done));
-            let _ = wait.recv_timeout(LINGER);
+            let is_aborted = self.is_aborted.load(Relaxed);
+            self.commands.post(Command::Flush { is_leaving, is_aborted, done });
+            while wait.recv_timeout(LINGER) == Err(mpsc::RecvTimeoutError::Timeout)
+                && !is_aborted
+                && !self.commands.has_stopped()
+            {}
         }
     }
 }

@@ -23,7 +23,7 @@ use graywire_rdma::rendezvous::{Announcement, Note, PeerConfig, PeerId};
 use graywire_wire::{Key, Rank, Time, Verdict};
 use parking_lot::Mutex;
 
-use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
+use super::connection::{Connection, Connections, LINGER, Message, Name, Part, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
 use super::lending::Rendezvous;
 use super::stopwatch::Stopwatch;
@@ -74,8 +74,10 @@ pub(super) struct Session {
     progress: (u64, Duration),
     sent_pieces: u64,
     sent_bytes: u64,
-    /// If this process is leaving, when it says goodbye whatever is undelivered.
+    /// If this process is leaving, when it says goodbye whatever else is undelivered.
     leaves_by: Time,
+    /// Whether a send that its caller was told is complete may be undelivered.
+    pub has_eager_pieces: bool,
     /// Set by a goodbye, from either side.
     ends_at: Time,
     /// Whether the peer has said goodbye, or has died.
@@ -129,6 +131,7 @@ impl Session {
             sent_bytes: 0,
             progress: (0, Duration::ZERO),
             leaves_by: Time::NEVER,
+            has_eager_pieces: false,
             ends_at: Time::NEVER,
             has_departed: false,
             doubted_until: Time::NEVER,
@@ -158,6 +161,7 @@ impl Session {
         let _ = postcard::to_slice(&(id, message), &mut header);
         let packed = PeerMessage { peer: self.peer, header, body };
         self.has_news = true;
+        self.has_eager_pieces |= matches!(message, Message::Piece { part: Part::Eager, .. });
         match message {
             Message::Piece { .. } | Message::Note(Note::Payload(_)) => {
                 return self.queue.push_back(packed);
@@ -251,7 +255,10 @@ impl Session {
         let is_unused =
             self.connections.is_empty() && (self.peer != SENDER || self.is_unreachable());
         let is_done = (is_unused || self.leaves_by < Time::NEVER) && self.is_flushed();
-        if self.ends_at == Time::NEVER && (is_done || now >= self.leaves_by) {
+        self.has_eager_pieces =
+            self.has_eager_pieces && !(self.queue.is_empty() && self.multipath.is_drained());
+        let is_late = now >= self.leaves_by && !self.owes_completed_sends();
+        if self.ends_at == Time::NEVER && (is_done || is_late) {
             self.send(now, (0, 0), Message::Goodbye, Bytes::new());
         }
         self.has_news = false;
@@ -352,7 +359,7 @@ impl Session {
         self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
     }
 
-    /// Says goodbye once the peer has all that it was told, or else at `latest`.
+    /// Says goodbye once the peer has all that it was told, or else at `latest` if it has all completed sends.
     pub fn leave(&mut self, latest: Time) {
         self.leaves_by = self.leaves_by.min(latest);
     }
@@ -385,6 +392,11 @@ impl Session {
             || self.has_departed
     }
 
+    /// Whether a send that counted as complete once it was copied may yet be delivered.
+    pub fn owes_completed_sends(&self) -> bool {
+        self.has_eager_pieces && !self.is_flushed()
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
         now >= self.ends_at
     }
@@ -401,8 +413,8 @@ impl Session {
         match self.multipath.has_output() {
             true => Time::ZERO,
             false => {
-                let ending =
-                    if self.ends_at == Time::NEVER { self.leaves_by } else { self.ends_at };
+                let may_leave = self.ends_at == Time::NEVER && !self.owes_completed_sends();
+                let ending = if may_leave { self.leaves_by } else { self.ends_at };
                 self.next_repeat().min(self.review_at).min(ending).min(self.doubted_until)
             }
         }

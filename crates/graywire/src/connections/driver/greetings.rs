@@ -9,10 +9,11 @@ use graywire_net::pci::Distance;
 use graywire_net::shared::FarEnd;
 use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
-use graywire_wire::Key;
+use graywire_wire::{Key, Time};
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 
 use super::greeter::{Greeter, Rounds};
+use super::lifelines::{REVIEW_INTERVAL, Way};
 use super::proposals::Proposal;
 use super::{Driver, GREETINGS, Peer};
 use crate::connections::handshake::{Greeting, Near, RECEIVER, Terms};
@@ -21,6 +22,8 @@ use crate::now;
 
 /// How many datagrams one turn reads from a greeter at most, so that a flood leaves time for payload.
 const READS_A_TURN: usize = 256;
+/// A lifeline that cannot be accepted, for want of a descriptor, must not keep the thread awake.
+const ARRIVALS: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 
 impl Driver {
     pub(super) fn read_greetings(&mut self) {
@@ -37,20 +40,49 @@ impl Driver {
                     break;
                 }
             }
-            self.lifelines.accept(&self.greeters[index].listener);
+            self.accept_lifelines(index);
         }
-        for number in self.lifelines.poll() {
-            if let Some(peer) = self.peers.get_mut(&number) {
+        for token in self.lifelines.poll() {
+            if let Some(peer) = self.numbers.get(&token).and_then(|it| self.peers.get_mut(it)) {
                 peer.session.doubt(now());
                 peer.hasten();
             }
         }
     }
 
+    fn accept_lifelines(&mut self, index: usize) {
+        let key_of = |token: u64| match self.proposals.get(&(token ^ 1)) {
+            Some(proposal) => Some(proposal.handle.key(self.settings.key)),
+            None => Some(self.peers.get(self.numbers.get(&(token ^ 1))?)?.key),
+        };
+        let listener = &self.greeters[index].listener;
+        if self.lifelines.accept(listener, key_of) {
+            // The poller then tells of those that are left.
+            let _ = self.poller.modify(listener, &mut EpollEvent::new(ARRIVALS, GREETINGS));
+        }
+    }
+
+    /// Moves lifelines to rails that work, and returns when that is next due.
+    pub(super) fn review_lifelines(&mut self, now: Time) -> Time {
+        if now >= self.lifelines_at {
+            self.lifelines_at = now + REVIEW_INTERVAL;
+            self.lifelines
+                .retain(|it| self.numbers.contains_key(&it) || self.proposals.contains_key(&it));
+            for Peer { session, greeting, other, key, .. } in self.peers.values() {
+                let ends = greeting.nics.iter().zip(&other.nics).enumerate();
+                let ways = ends.filter(|&(rail, _)| session.has_working_rail(rail)).map(
+                    |(_, (own, far))| Way { from: own.ip(), to: (far.ip(), other.port).into() },
+                );
+                let ways =
+                    ways.filter(|it| !it.from.is_unspecified() && !it.to.ip().is_unspecified());
+                self.lifelines.review(now, (greeting.token, *key), ways.collect());
+            }
+        }
+        if self.lifelines.is_idle() { Time::NEVER } else { self.lifelines_at }
+    }
+
     pub(super) fn watch_greeter(&self, greeter: &Greeter) -> io::Result<()> {
-        // A lifeline that cannot be accepted, for want of a descriptor, must not keep the thread awake.
-        let arrivals = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, GREETINGS);
-        self.poller.add(&greeter.listener, arrivals)?;
+        self.poller.add(&greeter.listener, EpollEvent::new(ARRIVALS, GREETINGS))?;
         self.watch(greeter.socket.as_fd(), GREETINGS)
     }
 
@@ -97,9 +129,9 @@ impl Driver {
         } else {
             return None;
         };
-        let (number, to) = (peer.greeting.number, (from.ip(), other.port).into());
+        let to = (from.ip(), other.port).into();
         let answer = peer.handle_greeting(other);
-        self.lifelines.attach(number, self.greeters[index].index, to);
+        self.lifelines.attach(now(), (token, key), Way { from: self.greeters[index].address, to });
         self.greeters[index].send(&answer?, from, &self.here);
         Some(())
     }

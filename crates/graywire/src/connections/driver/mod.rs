@@ -89,6 +89,7 @@ pub(super) struct Driver {
     /// The one that they all have.
     port: u16,
     lifelines: Lifelines,
+    lifelines_at: Time,
     pools: FxHashMap<usize, Pool>,
     lent: Rendezvous,
     /// How many sessions have been proposed or answered, and how many turns there have been.
@@ -112,7 +113,8 @@ pub(super) struct Driver {
     recorder: Recorder,
     /// The counters of the sessions that have ended.
     retired: Snapshot,
-    flushes: Vec<mpsc::Sender<()>>,
+    /// The callers that wait for delivery, and from when each waits only for completed sends.
+    flushes: Vec<(mpsc::Sender<()>, Time)>,
 }
 
 /// Also returns the handle by which it is found.
@@ -141,6 +143,7 @@ pub(super) fn open(
         greeters,
         port,
         lifelines: Lifelines::new().during("setting up epoll")?,
+        lifelines_at: Time::ZERO,
         pools: FxHashMap::default(),
         lent,
         sessions: 0,
@@ -210,7 +213,8 @@ impl Driver {
             let wake = self
                 .transmit((began, due_by), ack_delay)
                 .min(self.lent.next_wake())
-                .min(self.greet());
+                .min(self.greet())
+                .min(self.review_lifelines(began));
             if had_input {
                 self.links.stir(began);
             }
@@ -306,13 +310,14 @@ impl Driver {
                 self.retired.count(&session.counters());
                 self.numbers.remove(&peer.greeting.token);
                 self.peers.remove(&number);
-                self.lifelines.detach(number);
             }
         }
-        if !self.flushes.is_empty() && self.peers.values().all(|it| it.session.is_flushed()) {
-            self.flushes.clear();
-        }
-        self.peers.values().map(|it| it.wake).min().unwrap_or(Time::NEVER)
+        let sessions = || self.peers.values().map(|it| &it.session);
+        self.flushes.retain(|&(_, until)| {
+            sessions().any(|it| !it.is_flushed() && (began < until || it.owes_completed_sends()))
+        });
+        let flushes = self.flushes.iter().map(|it| it.1).filter(|&it| it > began);
+        self.peers.values().map(|it| it.wake).chain(flushes).min().unwrap_or(Time::NEVER)
     }
 
     fn read_addresses(&mut self) {
@@ -394,16 +399,19 @@ impl Driver {
                 }
                 None => {}
             },
-            Command::Flush(is_leaving, done) => {
+            Command::Flush { is_leaving, is_aborted, done } => {
                 self.lent.confirm();
                 for peer in self.peers.values_mut() {
+                    if is_aborted {
+                        peer.session.has_eager_pieces = false;
+                    }
                     if is_leaving {
-                        // The caller waits no longer than `LINGER`, and the goodbye must be out by then.
+                        // The caller may wait no longer than `LINGER`, and the goodbye must be out by then.
                         peer.session.leave(now() + LINGER * 3 / 4);
                     }
                     peer.hasten();
                 }
-                self.flushes.push(done);
+                self.flushes.push((done, now() + LINGER));
             }
         }
     }

@@ -114,6 +114,14 @@ impl Session {
             && is_clean(self.far_endpoints()[rail])
     }
 
+    /// Whether both ends of this rail are in service, and it has not been found dead between them.
+    pub fn has_working_rail(&self, rail: usize) -> bool {
+        let is_in_service = |link| self.multipath.health().is_in_service(link);
+        self.is_open()
+            && self.rails.get(rail).is_some_and(|it| is_in_service(it.nic) && !it.is_dead())
+            && self.far_endpoints().get(rail).is_some_and(|&it| is_in_service(it))
+    }
+
     pub fn poll_counts(&mut self, rail: usize) -> Option<PathCounts> {
         let counts = self.multipath.carriers_mut()[rail].frame_tally().poll()?;
         let Rail { misses, far_misses, .. } = &mut self.rails[rail];

@@ -1,7 +1,6 @@
 //! A session's two ends in virtual time, on four rails that deliver in 100 µs.
 
 use super::*;
-use crate::connections::connection::Part;
 use crate::{Settings, connections::handshake::RECEIVER};
 
 pub const RAILS: usize = 4;

@@ -1,5 +1,10 @@
 //! One peer's trouble holds up no other, and hides no later death.
 
+use std::net::TcpStream;
+
+use graywire::Settings;
+use graywire::connections::{Buffer, Node, Receiver};
+
 use super::*;
 
 impl Ring {
@@ -63,4 +68,98 @@ fn subnets_that_share_a_switch_are_crossed_though_no_route_says_so() {
     let ranks = ring.start("", 256 << 10);
     ring.filter(&["h0-nic0", "h1-nic1", "h1-nic2", "h1-nic3"].map(kill_link).join("; "));
     step(&ranks, 3);
+}
+
+/// The deadline is 300 s, and the tests wait for 60 s.
+fn assert_notices_the_kill_of_rank_1(ranks: Vec<Process>) {
+    ranks[1].signal(Signal::SIGKILL);
+    let ends = ends(ranks);
+    assert!(ends.iter().any(|it| it.1.contains("has been killed")), "{ends:?}");
+}
+
+#[test]
+fn a_kill_is_noticed_after_the_only_rails_of_the_start_have_died() {
+    let Some(ring) = Ring::new() else { return };
+    ring.filter(&["h1-nic2", "h1-nic3"].map(kill_link).join("; "));
+    let ranks = ring.start("", 256 << 10);
+    ring.filter(&["h1-nic0", "h1-nic1"].map(kill_link).join("; "));
+    step(&ranks, 2);
+    eventually("lines take the other rails", || {
+        let lines = ring.site.hosts[1].shell("ss -Htnp state established");
+        lines.lines().filter(|it| it.contains("10.3.0.2") && it.contains("ring")).count() >= 16
+    });
+    assert_notices_the_kill_of_rank_1(ranks);
+}
+
+#[test]
+fn in_one_subnet_each_lifeline_leaves_by_its_own_rails_address() {
+    let Some(ring) = Ring::strict() else { return };
+    for ((at, host), nic) in
+        ring.site.hosts.iter().enumerate().flat_map(|it| (0..RAILS).map(move |nic| (it, nic)))
+    {
+        let (address, table) = (format!("10.1.0.{}", 20 * nic + at + 1), 100 + nic);
+        ring.site.switch.shell(&format!("ip link set h{at}-nic{nic} master nic0-rail"));
+        host.shell(&format!(
+            "ip address flush dev nic{nic}; ip address add {address}/24 dev nic{nic}
+             ip route add 10.1.0.0/24 dev nic{nic} table {table}; ip rule add from {address} table {table}"
+        ));
+    }
+    let ranks = ring.start("", 256 << 10);
+    ring.filter(&["h0-nic0", "h2-nic0"].map(kill_link).join("; "));
+    step(&ranks, 2);
+    assert_notices_the_kill_of_rank_1(ranks);
+}
+
+#[test]
+fn a_strangers_idle_connections_hide_no_kill() {
+    let Some(ring) = Ring::new() else { return };
+    let (hold, host) = (ring.folder.join("hold"), &ring.site.hosts[1]);
+    std::fs::write(&hold, "").unwrap();
+    let ranks = ring.spawn("prlimit --nofile=512:", 256 << 10);
+    eventually("the plugin starts", || ranks[1].log().contains("has started"));
+    let address = host.shell("ss -Htnl src 10.1.0.2");
+    let address = address.split_whitespace().nth(3).unwrap();
+    let connect = |_| TcpStream::connect(address).unwrap();
+    let _idle = ring.site.hosts[0].within(|| Vec::from_iter((0..200).map(connect)));
+    std::fs::remove_file(hold).unwrap();
+    step(&ranks, 2);
+    assert_notices_the_kill_of_rank_1(ranks);
+}
+
+/// Completes a short send while no frame passes, and then leaves. The network is back once that has
+/// returned, or after 3 s. Returns whether it had to be, and the receiver.
+#[allow(unsafe_code)]
+fn leave_in_an_outage(site: &Site, is_aborted: bool) -> (bool, Receiver) {
+    let start = |at: usize| {
+        let settings = Settings { deadline: Duration::from_secs(300), ..site.settings(0, 1) };
+        site.hosts[at].within(|| Node::start(&settings).unwrap())
+    };
+    let [from, to] = [0, 1].map(start);
+    let (receiver, handle) = to.listen().unwrap();
+    let mut sender = from.connect(&handle).unwrap();
+    eventually("they connect", || sender.is_open().unwrap() && receiver.is_open().unwrap());
+    site.filter(&kill_link("h0-nic*"));
+    let mut message = *b"last";
+    // SAFETY: it is done with before it is dropped.
+    let mark = unsafe { sender.lend(&Buffer::new(message.as_mut_ptr(), 4, None), &mut 0) };
+    assert!(sender.has_arrived(mark.unwrap().unwrap()).unwrap());
+    drop(sender);
+    from.set_aborted(is_aborted);
+    let (left, has_left) = mpsc::channel();
+    std::thread::spawn(move || (from.leave(), left.send(())));
+    let has_waited =
+        has_left.recv_timeout(Duration::from_secs(if is_aborted { 60 } else { 3 })).is_err();
+    site.switch.shell("nft flush ruleset");
+    assert!(!has_waited || has_left.recv_timeout(Duration::from_secs(60)).is_ok());
+    (has_waited, receiver)
+}
+
+#[test]
+fn an_exit_waits_out_an_outage_for_a_completed_send_unless_the_job_was_aborted() {
+    if can_run(&["nft"]) {
+        let (has_waited, mut receiver) = leave_in_an_outage(&Site::new(2, 2), false);
+        let mut buffer = [0; 4];
+        assert!(has_waited && receiver.read(&mut buffer, &mut 0).unwrap() && &buffer == b"last");
+        assert!(!leave_in_an_outage(&Site::new(2, 2), true).0);
+    }
 }
