@@ -179,7 +179,8 @@ def test_xs7_each_host_may_have_its_own_path_to_the_folders(site):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_a_path_is_resolved_as_pathlib_resolves_it(tmp_path, seed):
+def test_a_path_is_resolved_as_pathlib_resolves_it(tmp_path, monkeypatch, seed):
+    monkeypatch.chdir(tmp_path)
     chance = random.Random(seed)
     (tmp_path / "a" / "b").mkdir(parents=True)
     words = ["a", "b", "..", "none"]
@@ -189,7 +190,7 @@ def test_a_path_is_resolved_as_pathlib_resolves_it(tmp_path, seed):
         words.append(link[-1]) if link == "x" else None
     for _ in range(50):
         path = tmp_path.joinpath(*chance.choices([*words, "y", "z"], k=chance.randrange(5)))
-        assert current(path) == path.resolve()
+        assert current(path) == current(path.relative_to(tmp_path)) == path.resolve()
     (tmp_path / "loop").symlink_to("loop")
     with pytest.raises(OSError, match="symbolic links"):
         _disk.look(tmp_path / "loop")

@@ -17,11 +17,11 @@ _libc = ctypes.CDLL(None)
 
 
 def current(path: Path) -> Path:
-    """Resolves an absolute path as the server would now. The names in it are then up to date too.
+    """Resolves a path as the server would now. The names in it are then up to date too.
 
     It need not exist. Whatever else is wrong with it shows when it is used.
     """
-    found, parts, links = Path("/"), [*reversed(path.parts)], 0
+    found, parts, links = Path("/"), [*reversed(path.absolute().parts)], 0
     _ask_server(found)
     while parts:
         found = found.parent if (part := parts.pop()) == ".." else found / part
