@@ -7,6 +7,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import conftest
 import guest
 import torch
 import torch.distributed as dist
@@ -150,6 +151,7 @@ def in_groups(size, script):
 
     path, job = Path(tempfile.mkdtemp()), Job()
     groups, job.size = [guest.limited(f"{path.name}{it}", size * MIB) for it in range(2)], 2
+    job.variables["GRAYWIRE_DEADLINE"] = "300"
     try:
         first, second = job.run(main)
     finally:
@@ -202,6 +204,8 @@ TRIALS = [
 if __name__ == "__main__":
     import torch._dynamo
 
+    # Every host shares the guest's one core, which may be busy outside too.
+    conftest.PATIENCE_S = 400
     guest.serve_nfs(EXPORT), SHARED.mkdir()
     mounts = enumerate(CLIENTS.items(), 1)
     holders = [guest.mount_nfs(at, ROOT / host, options) for at, (host, options) in mounts]
