@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 
@@ -12,10 +13,14 @@ from conftest import PATIENCE_S
 MODULES = {
     "own_generator": "import random\n_it = random.Random()\nvalue = _it.random",
     "seeded": "import random\n_it = random.Random()\n_it.seed(5)\nvalue = lambda: _it.randrange(9)",
+    "copied": "import copy, random\nvalue = copy.deepcopy(random.Random(1)).random",
+    "copied_unseeded": "import copy, random\nvalue = copy.deepcopy(random.Random()).random",
     "numpy_generator": "import numpy\nvalue = numpy.random.default_rng().random",
     "noise": "import torch\n_it = torch.rand(1, dtype=float).item()\nvalue = lambda: _it",
     "ranked": "import os\n_it = os.getenv('RANK', '0')\nvalue = lambda: _it",
     "importer": "from ranked import value",
+    "by_name": "import importlib\nvalue = importlib.import_module('ranked').value",
+    "all_variables": "import os\n_it = os.environ.copy().get('RANK')\nvalue = lambda: _it",
     "reader": "_it = open('job.py', 'rb', 0)\nvalue = lambda: _it.read(6).decode()",
     "scratch": "import tempfile\n_it = tempfile.mkdtemp(dir='.')\nvalue = lambda: _it",
     "threaded": "import threading as t\n(_it := t.Thread(target=t.Event().wait, daemon=True)).start()\n"
@@ -23,6 +28,7 @@ MODULES = {
     "tidy": "import tempfile\nwith tempfile.TemporaryFile():\n    import seeded\nvalue = lambda: 1",
 }
 SAME = {"seeded": 4, "reader": "import", "threaded": True, "tidy": 1}
+SAME["copied"] = random.Random(1).random()
 
 JOB = """import importlib, json, os, sys
 names, preloaded = sys.argv[1].split(","), set(sys.modules)
@@ -60,7 +66,7 @@ def test_what_forks_could_not_share_is_left_to_each_rank(tmp_path):
     assert status == 0, log
     (first, preloaded), (second, _) = results(tmp_path)
     assert {name: it for name, it in first.items() if it == second[name]} == SAME
-    assert preloaded == ["own_generator", "seeded", "tidy"]
+    assert preloaded == ["copied", "own_generator", "seeded", "tidy"]
     assert all(f"imports {it} for itself" in log for it in MODULES.keys() - set(preloaded))
 
 

@@ -56,13 +56,17 @@ def reseed() -> None:
 
 @contextlib.contextmanager
 def _noting_seeds() -> Iterator[None]:
-    seed = random.Random.seed
+    seed, setstate = random.Random.seed, random.Random.setstate
 
     def noted(generator: random.Random, a: Any = None, version: int = 2) -> None:
         (_unseeded.add if a is None else _unseeded.discard)(generator)
         seed(generator, a, version)
 
-    with mock.patch.object(random.Random, "seed", noted):
+    def restored(generator: random.Random, state: Any) -> None:
+        _unseeded.discard(generator)
+        setstate(generator, state)
+
+    with mock.patch.multiple(random.Random, seed=noted, setstate=restored):
         yield
 
 
@@ -134,7 +138,7 @@ class _Trial:
         return [it for it in new if _package(it) not in self.reasons], self.reasons
 
     def watch(self) -> None:
-        load = builtins.__import__
+        load, load_by_name = builtins.__import__, importlib.import_module
 
         def on_import(name: str, globals: Any = None, *rest: Any, **named: Any) -> Any:
             is_relative = named.get("level", rest[2] if len(rest) > 2 else 0)
@@ -146,6 +150,12 @@ class _Trial:
                 self.importers[_package(name)].add(_package(importer))
             if len(sys.modules) != count:
                 self.look(*[name] * (not is_relative))
+            return module
+
+        def on_import_by_name(name: str, package: str | None = None) -> Any:
+            module = load_by_name(name, package)
+            if module.__name__ not in self.earlier:
+                self.importers[_package(module.__name__)] |= self.under_way()
             return module
 
         def on_event(event: str, details: tuple[Any, ...]) -> None:
@@ -165,9 +175,15 @@ class _Trial:
         def reads(_: object, name: object) -> str | None:
             return f"reads {name}" if str(name).startswith(_VARIABLES) else None
 
-        builtins.__import__ = on_import
+        def copies(generator: random.Random) -> str | None:
+            return "copies a generator that has no seed" if generator in _unseeded else None
+
+        builtins.__import__, importlib.import_module = on_import, on_import_by_name
         sys.addaudithook(on_event)
         spy(type(os.environ), "__getitem__", reads)
+        # Not `dict` or a loop, by which libraries look for names of their own.
+        spy(type(os.environ), "copy", lambda _: "copies all variables")
+        spy(random.Random, "getstate", copies)
         spy(random, "seed", lambda *_: "seeds a global generator")
         spy(np.random.bit_generator, "randbits", lambda _: "makes a NumPy generator with no seed")
 
