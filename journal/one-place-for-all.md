@@ -20,7 +20,8 @@ Each costs some sound programs a resync or a warning. That was the reason for le
 - **Where CK11 is refused.** `acknowledge` could raise, but the peers would then wait for their deadline. It marks the caller as adrift instead, so its next call fails at once for all, and their retries raise `ResyncNeeded`.
 - **KN8.** To refuse after any call that follows an error would refuse DDP, which starts its next bucket after it has heard of the last. So only a call after a join counts.
 - **NA1, by the returning rank.** It could say that it was out. But it cannot know whether the others worked, and every planned regrowth would raise.
-- **NA1, by the members.** They know that they worked after an error, and that their step has moved, so it is no constant. This was chosen. The flag is dropped on a second try, or the loop could never agree, and is raised again until the step moves, because a copy of several calls may have failed midway.
+- **NA1, by the members.** They know that they worked after an error, and that their step has moved, so it is no constant. This was chosen. The flag is dropped on a second try, or the loop could never agree, and any rank raises it again after an error in that step, because a copy of several calls may have failed midway.
+  A first version let the members keep it until their step moved, and let only them count for the highest step. A second tester broke both ([FA1](bugs/FA1-the-highest-step-is-below-one-that-was-given.md), [FA3](bugs/FA3-a-loop-that-resyncs-until-all-agree-never-ends.md)).
 
 ## Not mended
 

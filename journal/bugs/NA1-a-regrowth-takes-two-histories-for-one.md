@@ -8,7 +8,7 @@
 
 **Cause.** Equal steps were taken for equal states.
 
-**Fix.** A process that has worked in a shrunk communicator after an error says so in its vote for a larger one. If only some say so, all get `StepMismatch`, whose highest step and leader are theirs. They say so until their step moves, so a copy that fails is made again. [The entry](../one-place-for-all.md) has the choices.
+**Fix.** A process that has worked in a shrunk communicator after an error says so in its vote for a larger one. All then get `StepMismatch`, and among equal steps one of those leads. A rank that has an error in that step says so too, so a copy that fails is made again. [The entry](../one-place-for-all.md) has the choices.
 
 **Test.** `crates/engine/tests/job/histories.rs`.
 

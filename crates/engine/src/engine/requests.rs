@@ -161,7 +161,12 @@ impl Engine {
         request: (Time, Duration),
     ) {
         let is_echo = ticket.is_some_and(|it| self.effects.repeats.get(&it) == Some(&true));
-        let standing = self.usage.explain(id, is_echo, self.standing(self.shrinks.origin_of(id)));
+        let mut standing =
+            self.usage.explain(id, is_echo, self.standing(self.shrinks.origin_of(id)));
+        // A caller that echoes has been told, and is about to copy the state.
+        if !is_echo && matches!(intent, Intent::Resync(Some(_))) {
+            (standing.doubts_states, standing.leads) = self.doubts_states(id);
+        }
         if self.has_to_deliver_before(id) {
             self.effects.delivering.insert(id);
         }

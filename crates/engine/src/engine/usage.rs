@@ -89,10 +89,9 @@ pub(super) struct Usage {
     /// Whether it has heard one since the job's last resync.
     has_erred: bool,
     retry: Retry,
-    /// The last request to recover, and its communicator once the caller has heard that it timed
-    /// out. That error has no place in the count, and no peer need have had one.
+    /// The last request to join with no step. Its timeout has no place in the count, and no peer
+    /// need have had one.
     recovery: Option<Ticket>,
-    timed_out_in: Option<GroupId>,
     /// Each origin's last resync with a step, if that has failed or has followed a mismatch. The
     /// caller may have yet to go to that step, and only another can show where it is.
     moving: BTreeMap<GroupId, Ticket>,
@@ -121,10 +120,7 @@ impl Usage {
 
     /// Adds why the caller makes this join.
     pub fn explain(&self, id: GroupId, has_echo: bool, standing: Standing) -> Standing {
-        // A caller that echoes has been told of the fork, and is about to send its state.
-        let has_forked = standing.has_forked && !has_echo;
-        let is_reopened = self.reopened.contains(&id);
-        Standing { has_echo, is_reopened, has_forked, have_all_forked: has_forked, ..standing }
+        Standing { has_echo, is_reopened: self.reopened.contains(&id), ..standing }
     }
 
     pub fn has_ever_erred(&self) -> bool {
@@ -187,12 +183,7 @@ impl Engine {
             }
         }
         self.usage.open.insert(ticket, (id, request.stream()));
-        if self.usage.timed_out_in.take_if(|it| *it == id).is_some()
-            && !matches!(request, Request::Shrink { .. })
-        {
-            self.require_steps(id, false);
-        }
-        if let Request::Join = request {
+        if let Request::Join | Request::Resync = request {
             self.usage.recovery = Some(ticket).filter(|_| self.has_joined(id));
         }
         self.usage.retry = match (self.usage.retry, request) {
@@ -260,6 +251,7 @@ impl Engine {
             return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
         }
         self.follow_joins();
+        self.note_setback();
         (self.usage.messaged, self.usage.has_erred) = (Some(BTreeSet::new()), true);
         ticket.into_iter().for_each(|it| self.usage.unheard.hear(it));
         if is_outlived {
@@ -270,9 +262,7 @@ impl Engine {
             self.usage.unheard.forget(|_| ticket.is_none());
             return;
         }
-        if is_timeout && ticket.is_some() && ticket == self.usage.recovery {
-            self.usage.timed_out_in = Some(group);
-        }
+        let is_alone = is_timeout && ticket.is_some() && ticket == self.usage.recovery;
         if self.usage.retry == Retry::None {
             self.usage.retry = Retry::Stopped;
         }
@@ -281,7 +271,7 @@ impl Engine {
         let is_old = ticket.is_some_and(|it| it.0 <= self.usage.resynced_after);
         self.require_steps(
             group,
-            if is_old { place.is_some() } else { self.usage.unproven.is_none() },
+            if is_old { place.is_some() } else { self.usage.unproven.is_none() && !is_alone },
         );
         let hearing = place.filter(|_| is_old).map(|it| (it, self.calls(group)));
         if hearing.is_some() && self.usage.spared.is_some() && hearing != self.usage.unproven {
@@ -390,7 +380,7 @@ impl Engine {
         self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
             self.usage.steps.remove(&id);
-            (self.usage.retry, self.usage.timed_out_in) = (Retry::None, None);
+            self.usage.retry = Retry::None;
             self.forget_lost_messages(id);
             if origin == GroupId::WORLD {
                 (self.usage.used, self.usage.has_erred) = (Used::Nothing, false);

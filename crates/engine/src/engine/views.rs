@@ -109,12 +109,23 @@ struct Handover {
 /// How far the caller has gone from the history of those that were [left out](forks).
 #[derive(Default)]
 struct Fork {
-    /// The caller's step in its latest resync.
-    given: u64,
-    /// The fewest members with which it has worked since an error, and the step that it began at.
-    apart: Option<(u32, u64)>,
-    /// The step at which it has met more members since. Until that moves, they may lack its state.
-    met_at: Option<u64>,
+    /// The caller's step in its latest resync, and whether that is known to be no constant.
+    given: Option<u64>,
+    has_varied: bool,
+    /// How many members it had in its last call that succeeded, if they had shrunk after an error.
+    apart: Option<u32>,
+    meeting: Option<Meeting>,
+}
+
+/// A mismatch between histories, until the caller's step moves on.
+#[derive(Clone, Copy)]
+struct Meeting {
+    step: u64,
+    /// Whether the caller was among those that had gone on.
+    leads: bool,
+    /// Whether a call has succeeded since, and whether an error has followed that.
+    has_called: bool,
+    has_failed: bool,
 }
 
 /// The old processes that may be together, and unaware of one view's replacements. All other
@@ -242,8 +253,7 @@ impl Engine {
             false => view.roster(origin).map_or(ViewId::FIRST, |it| it.changed_in),
         };
         let told_in = self.told_in(origin).unwrap_or_default();
-        let has_forked = self.has_forked(origin);
-        Standing { view, is_asking, told_in, has_forked, ..Standing::default() }
+        Standing { view, is_asking, told_in, ..Standing::default() }
     }
 
     /// The last view in which the caller has had its part in one of the `origin`'s communicators.

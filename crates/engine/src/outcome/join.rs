@@ -97,7 +97,7 @@ pub struct Ballot {
     resyncs: bool,
     /// The lowest step, if all have given one.
     lowest: Option<u64>,
-    /// The highest step, and the first member to give it. If some have forked, only they count.
+    /// The highest step, and the first member to give it. One that [leads](Standing::leads) goes first.
     highest: Option<(u64, Reverse<Member>)>,
     /// The latest join that any knows to have committed.
     latest: Option<Start>,
@@ -131,6 +131,7 @@ impl Ballot {
     }
 
     pub(super) fn merge(self, other: Self) -> Self {
+        let foremost = std::cmp::max_by_key(self, other, Self::precedence);
         Self {
             calls: self.calls.max(other.calls),
             has_newcomer: self.has_newcomer || other.has_newcomer,
@@ -138,15 +139,18 @@ impl Ballot {
             collectives: self.collectives.max(other.collectives),
             resyncs: self.resyncs && other.resyncs,
             lowest: self.lowest.min(other.lowest),
-            highest: Ord::max(
-                (self.standing.has_forked, self.highest),
-                (other.standing.has_forked, other.highest),
-            )
-            .1,
+            highest: foremost.highest,
             latest: self.latest.max(other.latest),
             unheard_from: self.unheard_from.min(other.unheard_from),
-            standing: self.standing.merge(other.standing),
+            standing: Standing {
+                leads: foremost.standing.leads,
+                ..self.standing.merge(other.standing)
+            },
         }
+    }
+
+    fn precedence(&self) -> Option<(u64, bool, Reverse<Member>)> {
+        self.highest.map(|(step, member)| (step, self.standing.leads, member))
     }
 
     /// What all members' votes in `epoch` come to: its join, or else an earlier one that some have missed.
@@ -179,9 +183,10 @@ impl Ballot {
 
     fn agreement(self) -> Agreement {
         let is_adrift = self.is_adrift || self.has_newcomer && self.calls.is_some();
-        let is_one_history = self.standing.has_forked == self.standing.have_all_forked;
         match (self.lowest, self.highest.filter(|_| self.resyncs)) {
-            (Some(lowest), Some((highest, _))) if lowest == highest && is_one_history => {
+            (Some(lowest), Some((highest, _)))
+                if lowest == highest && !self.standing.doubts_states =>
+            {
                 Agreement::Agreed
             }
             (Some(lowest), Some((highest, Reverse(leader)))) => {

@@ -24,10 +24,10 @@ pub struct Standing {
     pub(crate) has_echo: bool,
     /// Whether every member has just opened the communicator, in a parent that needs no step.
     pub(crate) is_reopened: bool,
-    /// Whether a member's step is of a history that it has made without some of the others, and
-    /// whether every member's is.
-    pub(crate) has_forked: bool,
-    pub(crate) have_all_forked: bool,
+    /// Whether a member doubts that equal steps show equal states.
+    pub(crate) doubts_states: bool,
+    /// Whether a member has gone on without the others, so that its state should be kept.
+    pub(crate) leads: bool,
 }
 
 /// It takes one byte in a job whose members have never changed, or had an error.
@@ -36,14 +36,14 @@ enum Wire {
     First,
     FirstWithResync,
     Later(ViewId, ViewId, [bool; 4]),
-    Forked(ViewId, ViewId, [bool; 4], bool),
+    Forked(ViewId, ViewId, [bool; 4], [bool; 2]),
 }
 
 impl From<Standing> for Wire {
     fn from(it: Standing) -> Self {
         match (it.view, it.told_in, [it.has_resync, it.is_asking, it.has_echo, it.is_reopened]) {
-            (view, told_in, flags) if it.has_forked => {
-                Self::Forked(view, told_in, flags, it.have_all_forked)
+            (view, told_in, flags) if it.doubts_states || it.leads => {
+                Self::Forked(view, told_in, flags, [it.doubts_states, it.leads])
             }
             (ViewId::FIRST, ViewId::FIRST, [false, false, false, false]) => Self::First,
             (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]) => Self::FirstWithResync,
@@ -54,8 +54,7 @@ impl From<Standing> for Wire {
 
 impl From<Wire> for Standing {
     fn from(wire: Wire) -> Self {
-        let has_forked = matches!(wire, Wire::Forked(..));
-        let have_all_forked = matches!(wire, Wire::Forked(.., true));
+        let [doubts_states, leads] = if let Wire::Forked(.., it) = wire { it } else { [false; 2] };
         let (view, told_in, [has_resync, is_asking, has_echo, is_reopened]) = match wire {
             Wire::First => (ViewId::FIRST, ViewId::FIRST, [false; 4]),
             Wire::FirstWithResync => (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]),
@@ -63,16 +62,7 @@ impl From<Wire> for Standing {
                 (view, told_in, flags)
             }
         };
-        Self {
-            view,
-            is_asking,
-            told_in,
-            has_resync,
-            has_echo,
-            is_reopened,
-            has_forked,
-            have_all_forked,
-        }
+        Self { view, is_asking, told_in, has_resync, has_echo, is_reopened, doubts_states, leads }
     }
 }
 
@@ -83,8 +73,8 @@ impl Standing {
             has_resync: self.has_resync || other.has_resync,
             has_echo: self.has_echo || other.has_echo,
             is_reopened: self.is_reopened && other.is_reopened,
-            has_forked: self.has_forked || other.has_forked,
-            have_all_forked: self.have_all_forked && other.have_all_forked,
+            doubts_states: self.doubts_states || other.doubts_states,
+            leads: self.leads || other.leads,
             ..self.max(other)
         }
     }

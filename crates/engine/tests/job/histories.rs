@@ -25,27 +25,52 @@ fn mismatch(lowest: u64, highest: u64, leader: Rank) -> [Result<(), Error>; 3] {
 }
 
 #[test]
-fn a_rank_that_was_left_out_takes_the_members_state_whatever_its_step() {
+fn ranks_that_were_apart_copy_one_state_whatever_their_steps() {
     for (out, members) in [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])] {
         for own in [10, 11, 12] {
             let mut job = repeated_by(members);
             let steps = ALL.map(|it| if it == out { own } else { 11 });
-            assert_eq!(give(&mut job, steps), mismatch(own.min(11), 11, members[0]));
-            assert_eq!(give(&mut job, [11; 3]), ALL.map(|_| Ok(())));
+            let leader = if own > 11 { out } else { members[0] };
+            assert_eq!(give(&mut job, steps), mismatch(own.min(11), own.max(11), leader));
+            assert_eq!(give(&mut job, [own.max(11); 3]), ALL.map(|_| Ok(())));
             assert_sums(&mut job, WORLD, &ALL);
         }
     }
 }
 
 #[test]
-fn it_does_so_again_if_the_copy_may_have_failed_but_not_once_the_step_has_moved() {
-    let mut job = repeated_by([1, 2]);
-    for _ in 0..2 {
-        assert_eq!(give(&mut job, [11; 3]), mismatch(11, 11, 1));
-        assert_eq!(give(&mut job, [11; 3]), ALL.map(|_| Ok(())));
-        assert_sums(&mut job, WORLD, &ALL);
+fn they_copy_again_only_if_some_rank_has_had_an_error_in_that_step() {
+    for erring in [None, Some(0), Some(2)] {
+        for next in [[11; 3], [12; 3], [12, 11, 11]] {
+            let mut job = repeated_by([1, 2]);
+            assert_eq!(give(&mut job, [11; 3]), mismatch(11, 11, 1));
+            assert_eq!(give(&mut job, [11; 3]), ALL.map(|_| Ok(())));
+            assert_sums(&mut job, WORLD, &ALL);
+            erring.into_iter().for_each(|it| job.engine(it).handle_heard(Heard::in_group(WORLD)));
+            let told = give(&mut job, next).map(|it| match it {
+                Err(Error::StepMismatch { highest, leader, .. }) => Some((highest, leader.min(1))),
+                other => other.map(|()| None).unwrap(),
+            });
+            let due = if next == [12, 11, 11] {
+                Some((12, 0))
+            } else {
+                erring.filter(|_| next[0] == 11).map(|_| (11, 1))
+            };
+            assert_eq!(told, [due; 3], "{erring:?} {next:?}");
+        }
     }
-    assert_eq!(give(&mut job, [12; 3]), ALL.map(|_| Ok(())));
+}
+
+#[test]
+fn a_step_that_has_varied_is_no_constant_though_it_comes_round_again() {
+    let mut job = repeated_by([1, 2]);
+    let now = job.now;
+    let pair = job.engine(1).open(now, &shrunk_name(WORLD, 1), &[1, 2]).unwrap();
+    for ticket in [1, 2].map(|it| job.submit(it, pair, Request::ResyncAt(8))) {
+        job.wait(ticket).result.unwrap();
+    }
+    assert_sums(&mut job, pair, &[1, 2]);
+    assert_eq!(give(&mut job, [10; 3]), mismatch(10, 10, 1));
 }
 
 #[test]
@@ -90,14 +115,16 @@ fn so_does_that_of_a_rank_which_has_missed_one() {
 
 #[test]
 fn a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step() {
-    let mut job = Job::new(3, 1);
-    fail(&mut job, &[0, 1]);
-    fail(&mut job, &[2]);
-    assert!(!job.engine(0).must_resync(WORLD));
-    let recovery = job.submit(0, WORLD, Request::Join);
-    assert!(matches!(job.wait(recovery).result, Err(Error::TimedOut(_))));
-    job.join(WORLD, &ALL);
-    assert!(ALL.iter().all(|&it| job.engine(it).must_resync(WORLD)));
+    for request in [Request::Join, Request::Resync] {
+        let mut job = Job::new(3, 1);
+        fail(&mut job, &[0, 1]);
+        fail(&mut job, &[2]);
+        assert!(!job.engine(0).must_resync(WORLD));
+        let recovery = job.submit(0, WORLD, request);
+        assert!(matches!(job.wait(recovery).result, Err(Error::TimedOut(_))));
+        let pair = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+        assert!([0, 1].iter().all(|&it| job.engine(it).must_resync(pair)));
+    }
 }
 
 #[test]

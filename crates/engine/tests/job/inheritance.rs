@@ -67,7 +67,7 @@ fn so_is_one_that_has_missed_the_last_shrink_and_made_calls_since() {
 
 #[test]
 fn a_recovery_that_has_timed_out_fences_nobody_after_a_shrink() {
-    let mut job = Job::new(3, 1);
+    let mut job = Job::retrying_in_place(3, 1);
     job.set_paused(0, true);
     for rank in [1, 2] {
         assert_fails(&mut job, rank, WORLD);

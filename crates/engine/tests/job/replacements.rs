@@ -199,5 +199,8 @@ fn so_does_a_job_that_grows_whole_after_all_its_first_processes_have_ended() {
     job.start(2);
     job.run_for(MOMENT);
     assert_eq!(give(&mut job, [None; 3]), Err(Error::ResyncNeeded));
-    assert_needs_step(&mut job, WORLD, &ALL);
+    assert_refuses(&mut job, WORLD, &ALL);
+    assert!(matches!(give(&mut job, [Some(2), Some(2), Some(0)]), Err(Error::StepMismatch { .. })));
+    assert_eq!(give(&mut job, [Some(2); 3]), Ok(()));
+    assert_sums(&mut job, WORLD, &ALL);
 }

@@ -57,6 +57,7 @@ impl Engine {
 
     /// Comes before the caller is told of this join.
     pub(super) fn follow_handover(&mut self, origin: GroupId, start: Start) {
+        self.follow_fork(origin, start);
         let (view, told_in) = (&self.views.view, self.told_in(origin));
         if let Some(roster) = view.roster(origin).filter(|_| !self.has_state(origin)) {
             let is_shrunk =
