@@ -96,6 +96,7 @@ def test_a_blocking_transfer_recovers_only_if_it_must(job):
 
 @pytest.mark.parametrize("kind", ["send", "receive"])
 def test_a_transfer_whose_recovery_times_out_breaks_its_stream(job, kind):
+    job.variables["GRAYWIRE_RETRY_IN_PLACE"] = "true"
     job.size, meet = 2, fork.Barrier(2, timeout=PATIENCE_S)
 
     def main():

@@ -33,7 +33,7 @@ def commit_step(comm: Communicator, step: int, *, ok: bool = True, timeout: floa
     learn the answer.
     """
     ballot = array.array("B", [bool(ok) and _has_finished(timeout)])
-    if isinstance(comm.failure, StepFailed) and not comm._native.resume():
+    if comm._must_rejoin():
         # A blocking call would wait for a dead rank's replacement. This one fails without it.
         join = comm._native.join(comm._native.deadline)
         if not isinstance(join.error(), TimedOut):
