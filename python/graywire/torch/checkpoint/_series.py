@@ -11,6 +11,7 @@ import torch.distributed.checkpoint as dcp
 
 from graywire import GraywireError, _lease
 from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._reader import Reader
 from graywire.torch.checkpoint._state import Saved
 from graywire.torch.checkpoint._writer import Writer
@@ -62,7 +63,7 @@ class Series:
 
     def read_note(self) -> Note | None:
         try:
-            return note_of((self.folder / _NOTE).read_bytes())
+            return note_of(current(self.folder / _NOTE).read_bytes())
         except FileNotFoundError:
             return None
         except ValueError as error:
