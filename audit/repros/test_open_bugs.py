@@ -15,7 +15,7 @@ PATIENCE_S = 420
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bug is open")
-@pytest.mark.parametrize("script", sorted(HERE.glob("[A-Z]*-*.py")), ids=lambda it: it.stem)
+@pytest.mark.parametrize("script", sorted(HERE.rglob("[A-Z]*-*.py")), ids=lambda it: it.stem)
 def test_the_promise_holds(script, tmp_path):
     with open(tmp_path / "log", "w") as log:
         process = subprocess.Popen(
