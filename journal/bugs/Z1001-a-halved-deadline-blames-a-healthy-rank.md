@@ -1,4 +1,4 @@
-# Z1001: A step fails at half its deadline, and the error blames a healthy rank
+# Z1001 = HR7: A step fails at half its deadline, and the error blames a healthy rank
 
 **State:** partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
 
@@ -27,6 +27,7 @@ To let the starved rank fence itself, and leave the others their deadline, was r
 
 **Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over` and `a_margin_that_has_grown_is_blamed_as_a_shortened_deadline_is`, in `crates/engine/tests/job/lateness.rs`.
 What is left is expected to fail in `deadlines.rs`: `known_issue_one_long_wait_for_a_core_fails_a_healthy_step`.
+A tester showed it again on the unchanged programs of `c39960d5`, as HR7. That script is `audit/repros/calls/Z1001-one-busy-moment-fails-a-healthy-step.py`.
 `audit/check/known.py` takes a failure for this one only in `types-ordered`, if its error says so and it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
 
 **Cost.** Steps fail that would have finished. No result is wrong.
