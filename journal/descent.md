@@ -38,6 +38,9 @@ tells the others. A returned folder with no such mark proves that the run did no
 The proposal was to keep `latest` in the record. That takes a checkpoint on a lost host's own disk for a rollback, and would send a run that recovers today back to step 0. So each rank marks what it has seen itself, and only
 the marks on the new job's hosts count. If just one rank answers `latest`, and its host is away during a rollback, the rollback is not noticed. The runbook's remedy, a new name, does not depend on this.
 
+That missed a rollback on other hosts, once the run had saved the same step again ([FC1](bugs/FC1-a-rollback-on-other-hosts-is-undone.md)). Steps alone cannot show it. A lineage that began at checkpoint 30, beside one that began at 20 and
+has saved 30, may be the run's future or its abandoned past. So a start and a checkpoint's first sighting each carry the wall clock's time, and every job hands on the starts that it knows. The clock only closes lineages, and never one that carries the start.
+
 A fall to no checkpoint at all is ambiguous: the script may have been struck as it replaced its only one. Within a launch the snapshot is used. A new launch is refused, which erases nothing.
 
 ## A replay behind a checkpoint
@@ -45,7 +48,7 @@ A fall to no checkpoint at all is ambiguous: the script may have been struck as 
 [TR10](bugs/TR10-a-replay-saves-over-a-later-checkpoint.md) has one complete fix: never replay a step behind the latest checkpoint. But then any fault within two steps of a save recovers from the checkpoint, and a checkpoint that lacks a generator or a
 loader's place gives other bits. That trades a rare loss of steps for a commoner wrong answer. To hold back signals during a replay would miss saves by a clock, and a signal that came before `train`.
 
-A save on a signal always falls in that window, and is followed by an exit or a new launcher. Those two cases now yield. What is left needs a fault beside a save, and then a second event within the replay.
+A save on a signal always falls in that window, and is followed by an exit or a new launcher. Those two cases now yield, and so does any job whose ranks the launcher has asked to end. What is left needs a fault beside a save, and then a second event within the replay.
 
 ## The test
 

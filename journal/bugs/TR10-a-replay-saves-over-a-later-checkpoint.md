@@ -8,7 +8,7 @@
 
 **Cause.** A snapshot outranked a checkpoint within its life, as if a replay saved only where the first pass had.
 
-**Fix.** A new launcher's job replays no step behind a checkpoint. Nor does any job after one that left its step by `sys.exit`.
+**Fix.** A new launcher's job replays no step behind a checkpoint. Nor does any job after one that left its step by `sys.exit`, or whose ranks `graywire.run` had asked to end.
 
 Left: within one launcher's life, a kill comes before the checkpoint's own snapshot has committed, and a signal or a clock then brings on a save during the replay. [To close that](../descent.md#a-replay-behind-a-checkpoint) would make every fault beside a save an inexact recovery.
 

@@ -4,10 +4,12 @@ import itertools
 import os
 import random
 import shutil
+import subprocess
 import sys
 
 import pytest
 import torch.distributed as dist
+from conftest import PATIENCE_S
 from test_checkpoints import BOTH, DISK, MEMORY, Site, by_one, error_of
 
 from graywire.torch._train import runs
@@ -49,6 +51,35 @@ def test_a_save_that_takes_effect_after_a_host_has_left_is_whole(site):
 
     assert site.run("ABC", script) == MEMORY
     assert site.run("AD", lambda: site.load()[0]) == 3
+
+
+UNMOUNTED = """
+import shutil, subprocess, sys, pytest
+from pathlib import Path
+from test_checkpoints import Site
+from graywire.torch.checkpoint import _rescue
+
+site = Site(Path(sys.argv[1]))
+site.folder, server = site.path / "a mount" / sys.argv[2], site.path / "server"
+(mount := site.path / "a mount").mkdir(), server.mkdir()
+attach = lambda: subprocess.check_call(["mount", "--bind", server, mount])
+write = lambda: [_rescue.main(str(it)) for it in site.path.glob("[AB]/graywire-*")]
+attach(), site.run("AB", site.saves(1, 2)), subprocess.check_call(["umount", mount])
+site.run("AB", lambda: site.save(9, folder=site.path / "other"))
+with pytest.raises(OSError, match="is not mounted"):
+    write()
+attach(), write()
+assert site.run("CD", site.load) == (2, "disk")
+# The copies of a folder that the user has removed are not kept.
+shutil.rmtree(site.folder, ignore_errors=True), write()
+"""
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="it needs root")
+@pytest.mark.parametrize("folder", ["latest", "."])
+def test_fc4_a_folder_that_is_not_mounted_has_not_been_removed(tmp_path, folder):
+    command = "unshare", "--mount", sys.executable, "-c", UNMOUNTED, tmp_path, folder
+    subprocess.run(command, check=True, cwd=os.path.dirname(__file__), timeout=PATIENCE_S)
 
 
 def test_a_damaged_piece_is_neither_loaded_nor_joined(site):

@@ -1,5 +1,6 @@
 """Real launchers take a save that is only in memory to its folder. Each host has a memory of its own."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -14,6 +15,7 @@ from test_run import patient_launchers  # noqa: F401
 from test_run_scripts import until
 from test_run_spares import Hosts
 
+from graywire import _lease
 from graywire.run import __main__ as launcher
 from graywire.torch.checkpoint import _disk, _rescue
 
@@ -155,6 +157,65 @@ def test_a_launcher_whose_folder_takes_nothing_erases_nothing_and_says_so(start,
     (run.folder / "latest" / "graywire.pieces").touch(), (run.folder / "end").touch()
     assert run.join("AB") == [1, 1] and "latest is only in" in capfd.readouterr().err
     assert len({it.parts[-5] for it in run.folder.glob("?/memory/*/call.*/*-*")}) == 2
+
+
+def test_fc2_the_next_run_waits_for_the_copies_that_were_kept_for_it(start, monkeypatch):
+    (run := start("--nnodes=2")).saving("AB", 2)
+    (blocker := run.folder / "latest" / "graywire.pieces").touch(), (run.folder / "end").touch()
+    assert run.join("AB") == [1, 1]
+    for root in [*run.folder.glob("?/memory/graywire-run-*")]:
+        # Its watcher loses sight of it, and the next launcher finds it.
+        root = root.rename(root.parent.parent / root.name)
+        [it.unlink() for it in sorted(root.glob("user.*"))], (root / "user.1.0.0").touch()
+    (run.folder / "end").unlink(), blocker.unlink()
+    write = _rescue._write
+
+    def write_if_room(*it):
+        if not (run.folder / "room").exists():
+            raise OSError("No space left on device")
+        return write(*it)
+
+    monkeypatch.setattr(_rescue, "_write", write_if_room)
+    may_come, looks = _lease.may_pieces_come, itertools.count()
+    look = lambda: (run.folder / f"look{next(looks)}").touch() or may_come()  # noqa: E731
+    monkeypatch.setattr(_lease, "may_pieces_come", look)
+    start("--nnodes=2").boot("AB")
+    until(lambda: (run.folder / "look15").exists() or any(it[3] == "loaded" for it in run.events()))
+    (run.folder / "room").touch()
+    assert run.loads(2) == {("2", "True")}
+
+
+def test_fc3_a_run_that_its_script_names_is_written_out_too(start):
+    run = start("--nnodes=2")
+    (run.folder / "script.py").write_text('import os; os.environ["GRAYWIRE_RUN"] = "a"' + SCRIPT)
+    run.saving("AB", 2), (run.folder / "end").touch()
+    assert run.join("AB") == [0, 0] and run.on_disk() == 2
+
+
+def test_fc5_a_job_does_not_wait_for_ever_for_the_pieces_that_it_has(start, monkeypatch):
+    def full(*_):
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr(_rescue, "_write", full)
+    monkeypatch.setattr(launcher, "Saves", lambda _, saves=launcher.Saves: saves(1))
+    places = (run := start("--nnodes=3", "--max-restarts=3")).saving("ABC", 3)
+    run.empty(places[:2]), os.kill(int(run.of(["saved", "2"], 3)[0][1]), signal.SIGKILL)
+    assert run.loads(3) == {("1", "True")}
+
+
+def test_fc6_a_run_that_fails_for_want_of_a_host_leaves_its_last_save(start, monkeypatch):
+    # Only once all have come do they lose patience.
+    turn = launcher.Launcher.turn
+
+    def impatient(self, now):
+        if (run.folder / "lost").exists():
+            self.rules = self.rules._replace(join_timeout=1)
+        return turn(self, now)
+
+    monkeypatch.setattr(launcher.Launcher, "turn", impatient)
+    run = start("--nnodes=3")
+    run.saving("ABC", 3), run.kill("C"), run.empty("C"), (run.folder / "lost").touch()
+    assert run.join("AB") == [1, 1] and run.on_disk() == 2
 
 
 def test_no7_a_drain_onto_a_spare_with_no_room_leaves_the_save_in_the_folder(start):

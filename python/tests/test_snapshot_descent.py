@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 from functools import partial
@@ -12,12 +13,14 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S
-from test_run_spares import hosts  # noqa: F401
+from test_run import patient_launchers  # noqa: F401
+from test_run_scripts import until
+from test_run_spares import Hosts, hosts  # noqa: F401
 from test_snapshot_calls import SAVER, attempt  # noqa: F401
 
 from graywire.run.copies import Copies
 from graywire.torch import Run, train
-from graywire.torch._train import descent
+from graywire.torch._train import descent, runs
 from graywire.torch._train.folder import mark
 
 # ruff: noqa: F811
@@ -164,6 +167,20 @@ def test_tr11_nor_the_next_trial(attempt, tmp_path, end):
     story.check("AB")
 
 
+@pytest.mark.parametrize("end", [SystemExit, KeyboardInterrupt])
+def test_fc8_nor_a_wrappers_next_program_if_its_trials_stop_early(
+    attempt, tmp_path, monkeypatch, end
+):
+    story, wrapper = Story(attempt, tmp_path, name=""), os.getpid()
+    story.check("AB", 14)
+    with monkeypatch.context() as patch:
+        patch.setattr(runs, "_first_with", lambda _: wrapper)
+        for lasts in 5, 22:
+            story.check("AC", lasts, end=end), story.next_trial()
+        story.check("AC", 5)
+    story.check("AB")
+
+
 def test_nor_does_a_host_that_was_cut_off_as_all_exited(attempt, tmp_path):
     story = Story(attempt, tmp_path)
     story.check("AB")
@@ -208,6 +225,30 @@ def test_ur10_a_run_that_has_gone_back_never_meets_its_snapshot_again(
     story.launch += is_new_launch
     assert story.check("AC", 9)[0] == (8, 2)
     story.check("BC")
+
+
+@pytest.mark.parametrize(("lasts", "between"), [(9, ""), (9, "DE"), (12, "")])
+def test_fc1_nor_if_it_went_back_on_other_hosts(attempt, tmp_path, lasts, between):
+    """C has seen the run go back, and may since have left that lineage for yet another."""
+    story = Story(attempt, tmp_path, saves=(8, 16))
+    story.check("AB", 23), story.go_back()
+    story.launch += 1
+    story.check("CD", lasts)
+    if between:
+        [it.unlink() for it in tmp_path.glob("[CD]/*/call.*/*-*") if "record" not in it.name]
+        story.reached = 0
+        assert story.check(between, 2)[0] == (16, 2)
+    story.launch += 1
+    story.check(f"{between[-1:] or 'C'}A")
+
+
+def test_a_start_on_other_hosts_from_the_latest_checkpoint_is_no_rollback(attempt, tmp_path):
+    story = Story(attempt, tmp_path, saves=(8,))
+    story.check("AB", 20)
+    story.launch += 1
+    assert story.job("CD", 3)[0] == (8, 1)
+    story.launch += 1
+    story.check("CA")
 
 
 def test_with_no_checkpoint_left_a_new_start_is_refused_and_erases_nothing(attempt, tmp_path):
@@ -258,6 +299,41 @@ def test_tr10_no_step_is_replayed_behind_a_checkpoint_but_after_a_fault(
     story.check("AB", 11, end=end)
     story.launch += is_new_launch
     assert story.check("AB")[0] == (11, 1)
+
+
+ON_SIGNAL = """
+import os, signal, sys, time, torch, torch.distributed as dist, graywire.torch
+from pathlib import Path
+graywire.torch.init_process_group()
+folder, told = Path(sys.argv[1]), []
+signal.signal(signal.SIGTERM, lambda *_: told.append(True))
+
+def latest():
+    return max((int(it.suffix[1:]) for it in folder.glob("saved.*")), default=0)
+
+def step(n):
+    dist.all_reduce(ends := torch.tensor([len(told)]))
+    with open(folder / "events", "a") as file:
+        print(os.environ["HOST"], os.environ["TORCHELASTIC_RESTART_COUNT"], n, file=file)
+    if ends:
+        (folder / f"saved.{n + 1}").touch(), dist.barrier(), os._exit(143)
+    time.sleep(0.05)
+
+run = lambda: graywire.torch.Run(step, {}, latest, [told], latest)
+graywire.torch.train(run, 10**6, every=10**5, memory=folder / os.environ["HOST"] / "memory")
+"""
+
+
+@pytest.mark.usefixtures("patient_launchers")
+def test_fc7_nor_after_a_signal_however_the_script_exits(tmp_path):
+    run = Hosts(tmp_path, ON_SIGNAL, "--nnodes=2", "--spares=1")
+    try:
+        run.boot("ABC"), until(lambda: len(run.events()) > 20)
+        os.kill(vars(run)[run.events()[0][0]].pid, signal.SIGTERM)
+        first = until(lambda: [it[2] for it in run.events() if it[1] != "0"])[0]
+        assert [it.name for it in tmp_path.glob("saved.*")] == [f"saved.{first}"]
+    finally:
+        [(it.kill(), it.join()) for it in run.launchers.values()]
 
 
 @pytest.mark.xfail(strict=True, reason="TR10: a replay after a fault could still save by a clock")

@@ -79,6 +79,8 @@ class Saves:
     def is_written(self):
         return not self._writes
 
+    is_stuck = False
+
     def count_losses(self):
         return self.folders.losses[self.host]
 

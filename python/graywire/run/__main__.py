@@ -79,7 +79,7 @@ def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int
     # Pods share no memory, so each is a server. Its name says which machine that is on.
     server = f"{runs.machine()}-{secrets.token_hex(6)}"
     variables = functools.partial(_variables, options, size, server)
-    host = Host(name, report, rules.max_restarts != 0, forker, variables, Saves())
+    host = Host(name, report, rules.max_restarts != 0, forker, variables, Saves(rules.join_timeout))
     return Launcher(Agreement(name, link.contact, rules, host.report, time.monotonic()), host)
 
 

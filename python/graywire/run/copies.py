@@ -11,7 +11,7 @@ from typing import NamedTuple
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.directory import NAMED, folders_in, how_to_resume, stem_of
 from graywire.torch._train.folder import entries, mark, marks
-from graywire.torch._train.lineages import RETURNED, records_in
+from graywire.torch._train.lineages import QUIT, RETURNED, records_in
 from graywire.torch._train.records import PREFIX
 
 _USUAL = Path("/dev/shm")
@@ -43,6 +43,12 @@ class Copies:
         for root in self._roots:
             for _, _, path in folders_in(root):
                 mark(path, [watcher.EXITED] * (RETURNED in marks(path)))
+
+    def note_signal(self) -> None:
+        """The ranks are asked to end. They may save on that, however they then exit."""
+        for root in self._roots:
+            for _, _, path in folders_in(root):
+                mark(path, [QUIT] * any(it.startswith(PREFIX) for it in entries(path)))
 
     def end(self, *, is_over: bool, is_well: bool, is_outrun: bool = False) -> str:
         """Call this once the ranks are dead. Returns what the user should be told, if anything.

@@ -95,6 +95,7 @@ class Host:
         """Asks the ranks to end. Nothing cuts their time short, and their exits are not reported."""
         if self.kill_at is None and self._job.places:
             self.kill_at = kill_at
+            self.copies.note_signal()
             self.forker.stop(self.start, number)
             # A scheduler may kill this launcher just as the ranks' time is up.
             self.write_out()
@@ -147,9 +148,13 @@ class Host:
             elif self.kill_at is None:
                 self._on_exit(rank, pid, detail)
         if self.kill_at is not None and now > self.kill_at:
+            # A rank that was still starting has since made its folder.
+            self.copies.note_signal()
             self._kill()
             if not self.report.failure and (self.report.has_quit or not self.report.is_done):
                 self.note(failure=f"{self.report.name} has left the job", is_done=False)
+        # A job reads its own hosts' memory, so their writes could give it nothing more.
+        is_settled = self.saves.is_written or (self.has_ranks and self.saves.is_stuck)
         self.note(
             is_joining=bool(self._job.joining),
             is_recovering=bool(self._job.recovering),
@@ -157,7 +162,7 @@ class Host:
             is_replacing=bool(self._job.replacing),
             is_stopping=self.kill_at is not None,
             losses=self.saves.count_losses(),
-            is_owing=self.kill_at is not None or not self.saves.is_written,
+            is_owing=self.kill_at is not None or not is_settled,
         )
 
     def _take_stock(self, run: str) -> None:

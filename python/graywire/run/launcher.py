@@ -129,4 +129,4 @@ class Launcher:
             return Exit(0, "this host's ranks have ended well, and the other hosts are silent")
         why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
         # With a spare, the others may well be going on without this host.
-        return Exit(HOST_FAILED if rules.size > rules.hosts else 1, why)
+        return Exit(HOST_FAILED, why) if rules.size > rules.hosts else Exit(1, why, is_final=True)

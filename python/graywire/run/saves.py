@@ -6,6 +6,7 @@ launcher exits, every piece here that its folder lacks is written there.
 
 import contextlib
 import logging
+import math
 import os
 import threading
 import time
@@ -17,7 +18,7 @@ from graywire.run import copies
 from graywire.torch._train import watcher
 from graywire.torch._train.directory import NAMED, UNNAMED, stem_of
 from graywire.torch._train.folder import entries
-from graywire.torch.checkpoint import _rescue
+from graywire.torch.checkpoint import _mounts, _rescue
 
 _log = logging.getLogger("graywire.run")
 
@@ -25,7 +26,9 @@ _RETRY_S = 2
 
 
 class Saves:
-    def __init__(self) -> None:
+    def __init__(self, patience_s: float) -> None:
+        #: How long a write may fail before a job that has those pieces stops waiting for it.
+        self._patience_s, self._stuck_at = patience_s, math.inf
         self._run, self._losses = "", 0
         #: The run's directories that ranks have used.
         self._roots: frozenset[Path] = frozenset()
@@ -44,6 +47,11 @@ class Saves:
     def is_written(self) -> bool:
         """Whether the folders have all that this host had when a write was last asked for."""
         return self._done == self._asked
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether writes have long failed, though only of pieces that this host's ranks find."""
+        return not self.is_writing and time.monotonic() > self._stuck_at
 
     def count_losses(self) -> int:
         """How often a directory has vanished, as when systemd empties /dev/shm."""
@@ -70,7 +78,8 @@ class Saves:
         """
         # It is never released: the directories are about to be erased.
         self._turn.acquire()
-        if trouble := self._write():
+        # An earlier run's copies stay in any case, and are no failure of this one.
+        if trouble := self._write()[0]:
             return trouble
         for root in filter(self._is_own, self._directories()):
             self._folders = dict.fromkeys(_rescue.copies_in(root), False) | self._folders
@@ -88,11 +97,13 @@ class Saves:
             asked = self._asked
             with self._turn:
                 try:
-                    trouble = self._write()
+                    own, left = self._write()
                 except Exception as error:
                     # The launcher would otherwise wait for this thread for ever.
-                    trouble = f"the checkpoints in memory could not be searched: {error!r}"
-            if trouble and trouble != self._trouble:
+                    own, left = f"the checkpoints in memory could not be searched: {error!r}", ""
+            stuck_at = min(self._stuck_at, time.monotonic() + self._patience_s)
+            self._stuck_at = stuck_at if own and not left else math.inf
+            if (trouble := own or left) and trouble != self._trouble:
                 _log.error("%s. Trying again", trouble)
             self._trouble, self._done, self._tried = (
                 trouble,
@@ -103,8 +114,9 @@ class Saves:
                 self._wake.wait(_RETRY_S)
                 self._wake.set()
 
-    def _write(self) -> str:
-        trouble = ""
+    def _write(self) -> tuple[str, str]:
+        """Returns why this run's pieces could not be written, and why an earlier run's."""
+        own = left = ""
         for root in self._directories():
             for folder, paths in _rescue.copies_in(root).items():
                 try:
@@ -114,12 +126,17 @@ class Saves:
                         _log.info(words, size / 1e6, folder, time.monotonic() - began)
                 except (OSError, GraywireError) as error:
                     words = f"the last save of {folder} is only in {root.resolve()}: {error}"
-                    # Another run's folder must not hold this one up.
-                    trouble = words if self._is_own(root) else trouble
-        return trouble
+                    if self._is_own(root):
+                        own = words
+                    # No rank here can be waiting for a folder that this host does not see.
+                    elif not isinstance(error, _mounts.OutOfSight):
+                        left = words
+        return own, left
 
     def _is_own(self, root: Path) -> bool:
-        return root.resolve().name.startswith(stem_of(self._run))
+        """A script may give its run a name of which the launcher knows nothing."""
+        is_used = (root := root.resolve()) in {it.resolve() for it in self._roots}
+        return is_used or root.name.startswith(stem_of(self._run))
 
     def _directories(self) -> Iterator[Path]:
         """This run's, and those of unnamed runs whose launchers were killed, which nothing else loads.

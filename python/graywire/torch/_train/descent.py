@@ -11,6 +11,7 @@ import hashlib
 import os
 import re
 import secrets
+import time
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -26,7 +27,9 @@ _YIELDED, _OVER = "yielded", "over"
 #: A folder's mark: some host that is not in the lineage's last job may have a copy.
 _STRAYED = "strayed"
 _NOTE, _TURN = r"note\.(\w+)\.(\w+)", r"turn\.([0-9]+)\.(\w+)"
-_CHECKPOINT = r"checkpoint\.([0-9]+)"
+#: A folder's marks, each with a step and the wall clock's time: the latest checkpoint that its rank
+#: has seen, and the one from which a script's first call has begun a lineage.
+_CHECKPOINT, _START = r"checkpoint\.([0-9]+)\.([0-9]+)", r"start\.([0-9]+)\.([0-9]+)\.(\w+)"
 
 
 class Note(NamedTuple):
@@ -35,6 +38,14 @@ class Note(NamedTuple):
 
     def __str__(self) -> str:
         return f"note.{self.lineage}.{self.word}"
+
+
+class _Seen(NamedTuple):
+    step: int = 0
+    at_ns: int = 0
+
+    def __str__(self) -> str:
+        return f"checkpoint.{self.step}.{self.at_ns}"
 
 
 class Report(NamedTuple):
@@ -60,7 +71,9 @@ class Descent:
         self._strayed: set[str] = set()
         #: This rank's folder of the lineage that the call is in, and the checkpoint marked there.
         self._folder: Path | None = None
-        self._checkpoint = 0
+        self._checkpoint = _Seen()
+        #: The marks of all the starts that are known.
+        self._starts: set[str] = set()
 
     def report(self, boot: str) -> Report:
         home = ""
@@ -76,6 +89,7 @@ class Descent:
         self._marks = dict(words)
         self._lasting, self._notes = self._lasting.union(*lasting), self._notes.union(*notes)
         for lineage, its in words.items():
+            self._starts |= {it[0] for it in _matches(_START, its)}
             self._notes |= (carried := _notes_in(its))
             if _STRAYED in its or {it[2] for it in _matches(_TURN, its)} != {self._homes}:
                 self._strayed.add(lineage)
@@ -94,7 +108,22 @@ class Descent:
 
     def checkpoint_of(self, lineage: str) -> int:
         """The latest that a rank on one of the job's hosts has seen while it ran that lineage."""
-        return _checkpoint_in(self._marks.get(lineage, ()))
+        return _checkpoint_in(self._marks.get(lineage, ())).step
+
+    def starts_after(self, lineage: str, script: str) -> list[int]:
+        """The steps from which the script has begun anew since that lineage saw its checkpoint.
+
+        Jobs on different hosts have no order but the clock's. It only ever speaks against a snapshot.
+        """
+        words = self._marks.get(lineage, set())
+        seen, unknown = _checkpoint_in(words), _matches(_START, self._starts - words)
+        return [int(it[1]) for it in unknown if int(it[2]) > seen.at_ns and it[3] == _key(script)]
+
+    def note_start(self, step: int, script: str, at_ns: int) -> None:
+        """Comes before :meth:`adopt`. An earlier start from no lower a step then says no more."""
+        outdone = (it for it in _matches(_START, self._starts) if it[3] == _key(script))
+        self._starts -= {it[0] for it in outdone if int(it[1]) >= step and int(it[2]) < at_ns}
+        self._starts.add(f"start.{step}.{at_ns}.{_key(script)}")
 
     def adopt(self, lineage: str, folder: Path) -> set[str]:
         """Returns the marks that this rank's folder must have to go on in that lineage."""
@@ -102,18 +131,19 @@ class Descent:
         self._folder, self._checkpoint = folder, _checkpoint_in(marks(folder))
         return {
             f"turn.{turn_of(words) + 1}.{self._homes}",
-            f"checkpoint.{self._checkpoint}",
+            str(self._checkpoint),
+            *self._starts,
             *map(str, _notes_in(words) | self._made),
             *[_STRAYED] * (lineage in self._strayed),
         }
 
     def note_checkpoint(self, step: int, folder: Path) -> None:
         """Each host answers for itself, so a checkpoint on a lost host's own disk is not missed."""
-        if step > self._checkpoint or folder != self._folder:
-            old, self._checkpoint = self._checkpoint, max(step, self._checkpoint)
+        if step > (old := self._checkpoint).step or folder != self._folder:
+            self._checkpoint = _Seen(step, time.time_ns()) if step > old.step else old
             self._folder = folder
-            mark(folder, [f"checkpoint.{self._checkpoint}"])
-            unmark(folder, [f"checkpoint.{old}"] * (old != self._checkpoint))
+            mark(folder, [str(self._checkpoint)])
+            unmark(folder, [str(old)] * (old != self._checkpoint))
 
     def give_up(self, lineages: Collection[str]) -> None:
         """Comes before an erasure. Other copies stay good until a call ends, or a run goes back."""
@@ -122,6 +152,12 @@ class Descent:
     def end_call(self, lineages: Collection[str], name: str) -> None:
         """The script has left the call. From now on only folders that are here now prove anything."""
         self._note({Note(it, name) for it in lineages} | self._overtaken())
+
+    def end_earlier_call(self, lineage: str) -> None:
+        """A wrapper has gone on to another program, so the call has ended however it was left."""
+        name = f"{self._homes}_{turn_of(self._marks[lineage])}"
+        self.end_call([lineage], name)
+        self._marks[lineage] = self._marks[lineage] | {str(Note(lineage, name))}
 
     def close(self, lineages: Collection[str]) -> None:
         """No copy of these may be loaded again."""
@@ -164,8 +200,14 @@ def turn_of(words: Iterable[str]) -> int:
     return max((int(it[1]) for it in _matches(_TURN, words)), default=0)
 
 
-def _checkpoint_in(words: Iterable[str]) -> int:
-    return max((int(it[1]) for it in _matches(_CHECKPOINT, words)), default=0)
+def _checkpoint_in(words: Iterable[str]) -> _Seen:
+    """The latest, when it was first seen."""
+    found = (_Seen(int(it[1]), int(it[2])) for it in _matches(_CHECKPOINT, words))
+    return max(found, key=lambda it: (it.step, -it.at_ns), default=_Seen())
+
+
+def _key(script: str) -> str:
+    return hashlib.sha256(os.fsencode(script)).hexdigest()[:16]
 
 
 def _notes_in(words: Iterable[str]) -> set[Note]:

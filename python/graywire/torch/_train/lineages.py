@@ -25,7 +25,7 @@ from graywire.torch._train.records import Ranks, Record, ranks_by_name
 #: A folder's marks: its call has returned; it has raised, and the process has yet to exit; the
 #: script or its wrapper is known to have gone on to something else.
 RETURNED, RAISED, ENDED = "returned", "raised", "ended"
-#: Its script has chosen to exit within a step, as after a save on a signal.
+#: Its script has been asked to end, or has chosen to exit within a step. It may have saved on that.
 QUIT = "quit"
 
 
@@ -205,6 +205,8 @@ class Lineages:
         self.is_first &= not earlier
         for lineage in new:
             head, seen, words = self.furthest[lineage], folders[lineage], marked[lineage]
+            if lineage in earlier:
+                self.descent.end_earlier_call(lineage)
             if lineage in earlier or words & {RETURNED, ENDED}:
                 for path in self._folders_of({lineage}):
                     mark(path, [ENDED])

@@ -7,6 +7,7 @@ import math
 import os
 import secrets
 import sys
+import time
 from collections.abc import Sequence
 from types import FrameType
 from typing import Any
@@ -83,6 +84,8 @@ class Snapshots:
         self.second_build = contextlib.ExitStack()
         #: What all ranks call the last search: a new lineage's name, and that of the call's end.
         self.turn = ""
+        #: When that search began, by the first rank's clock.
+        self._opened_ns = 0
         #: The furthest step that a living rank knows to have committed.
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
@@ -163,6 +166,8 @@ class Snapshots:
         if lineage in self._close_abandoned(latest):
             return False
         self.has_claimed = True
+        if not record and self.lineages.is_first:
+            self.lineages.descent.note_start(latest, self.lineages.script, self._opened_ns)
         self.lineages.adopt(lineage)
         if record:
             self.reached, self.is_untroubled = max(self.reached, record.step), False
@@ -260,14 +265,18 @@ class Snapshots:
         atexit.register(self._exit, has_returned=not error)
 
     def _close_abandoned(self, latest: int) -> set[str]:
-        """A run has gone back if a checkpoint that it had seen is gone when it is started again."""
+        """A run has gone back if a checkpoint that it had seen is gone at this start, or was at one."""
         lineages, fetched = self.lineages, self.keeper.lineage
         ours = {it for it, standing in lineages.standings.items() if standing == Standing.PRESUMED}
         seen = {
             it: lineages.descent.checkpoint_of(it) for it in (ours | {fetched}) - lineages.own()
         }
-        # With no checkpoint at all, a fault may have struck while the script replaced its only one.
-        gone = {it for it in seen if seen[it] > latest and (latest or it not in lineages.launched)}
+        gone: dict[str, int] = {}
+        for it in seen:
+            starts = lineages.descent.starts_after(it, lineages.script) if it in ours else []
+            # With no checkpoint at all, a fault may have struck as the script replaced its only one.
+            lows = [x for x in (latest, *starts) if x or it not in lineages.launched]
+            gone |= {it: min(lows)} if lows and min(lows) < seen[it] else {}
         if fetched in gone and not latest:
             raise Refused(
                 f"this run's snapshot came after a checkpoint of step {seen[fetched]}, and `latest` "
@@ -276,8 +285,8 @@ class Snapshots:
             )
         if gone:
             why = f"the run has gone back from the checkpoint of step {max(map(seen.__getitem__, gone))}"
-            lineages.close(gone, f"{why} to that of step {latest}")
-        return gone
+            lineages.close(set(gone), f"{why} to that of step {min(gone.values())}")
+        return set(gone)
 
     def _check_replacements(self, judge: Judge, fixed: dict[str, str]) -> None:
         """One runs the script from its top, and may have come to another trial than the job is in."""
@@ -321,8 +330,9 @@ class Snapshots:
     def _open(self) -> str:
         """Returns a name for a new lineage."""
         own = self.job, self.terms, secrets.token_hex(8), self.script, identity.member(self.world)
-        rows = gather((not self.is_open, *own, self.reached, self.is_untroubled))
-        are_new, _, terms, names, scripts, members, reached, calm = zip(*rows, strict=True)
+        rows = gather((not self.is_open, *own, self.reached, self.is_untroubled, time.time_ns()))
+        are_new, _, terms, names, scripts, members, reached, calm, times = zip(*rows, strict=True)
+        self._opened_ns = times[0]
         for rank, theirs in enumerate(terms):
             if theirs != terms[0]:
                 raise Refused(

@@ -22,7 +22,7 @@ from graywire._exit import has_raised
 from graywire.torch._train import runs
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import Folder
-from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint import _disk, _mounts
 
 _log = logging.getLogger("graywire")
 
@@ -89,6 +89,7 @@ class Host:
         own = self.directory.folder(lineage_of(folder))
         with contextlib.suppress(OSError):
             (own.path / LINK).symlink_to(folder)
+            _mounts.note(folder, own.path)
         return own
 
     def room(self) -> int:
@@ -108,8 +109,13 @@ class Host:
 
     def give_up(self, folders: Iterable[Path]) -> None:
         """Erases the copies of folders that were spare. Another job may since have saved to one."""
-        spare = {lineage_of(it): it for it in folders}
+        spare = {lineage_of(it): it for it in folders if self.sees(it)}
         self.directory.erase(spare, is_needed=lambda it: not is_spare(spare[it]))
+
+    def sees(self, folder: Path) -> bool:
+        """If not, that the folder seems to have no save says nothing."""
+        copies = (it for name, _, it in self.directory.all_folders() if name == lineage_of(folder))
+        return not _mounts.is_out_of_sight(folder, copies)
 
     def _exit(self) -> None:
         """After an error a restart may follow. A named run's copies would otherwise stay for ever."""

@@ -18,7 +18,7 @@ from graywire import GraywireError
 from graywire.torch._train.directory import folders_in
 from graywire.torch._train.folder import entries, is_sound, marks
 from graywire.torch._train.pieces import Bytes, size_of
-from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint import _disk, _mounts
 from graywire.torch.checkpoint._host import LINEAGE, LINK
 from graywire.torch.checkpoint._paths import current
 
@@ -40,6 +40,18 @@ def write_out(folder: Path, copies: list[Path]) -> int:
 
     Ranks may be at work meanwhile. A piece that they move or give up is theirs to keep safe.
     """
+    _check_sight(folder, copies)
+    size = _write_lacking(folder, copies)
+    _check_sight(folder, copies)
+    return size
+
+
+def _check_sight(folder: Path, copies: list[Path]) -> None:
+    if _mounts.is_out_of_sight(folder, [it for it in copies if any(map(_is_piece, entries(it)))]):
+        raise _mounts.OutOfSight("that folder's file system is not mounted")
+
+
+def _write_lacking(folder: Path, copies: list[Path]) -> int:
     if not current(folder).is_dir():
         return 0
     # In this order, a save that takes effect in between is seen twice, and not missed.
@@ -179,5 +191,11 @@ def _remove_if_empty(folder: Path) -> None:
 
 def main(root: str) -> None:
     """For the watcher that is about to erase a run's directory. It keeps that if this raises."""
+    errors = []
     for folder, copies in copies_in(Path(root)).items():
-        write_out(folder, copies)
+        try:
+            write_out(folder, copies)
+        except (OSError, GraywireError) as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]

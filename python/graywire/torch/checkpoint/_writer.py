@@ -207,7 +207,8 @@ class Writer(FileSystemWriter):
         must_write = bool(self.disk) or not (before.files and self._claim.is_whole)
         # If this save is lost, the checkpoint on disk is loaded. That must not be another run's.
         must_write |= self._host.ancestors.get(self._folder) != before.on_disk
-        spare, is_new = [*filter(is_spare, others)], before.on_disk is None
+        spare = [it for it in others if is_spare(it) and self._host.sees(it)]
+        is_new = before.on_disk is None
         return _Order(self.save_id, self._folder, before.pieces(), spare, must_write, is_new)
 
     def _confirm(self) -> None:
