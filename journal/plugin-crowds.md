@@ -20,6 +20,14 @@ The test makes 4,088 sessions from one node to four, on loopback, in a test buil
 The wrong guess was that a turn sent more than it had time to read. Bounding it made sessions wait in line to acknowledge, and their peers then repeated more.
 To tell each transport that the job is large was not tried: one rail would then stay silent long after its peer had answered by another, which the judge takes for a dead link.
 
+### What is left
+
+The same was run with 511 processes of 8 devices, on 16 hosts that shared two cores, and a hub with two more. The machine was busy. All 4,088 connects finished in 20 s in one run, and 2,380 had after 43 s in another.
+The hub's sockets overflowed, and it named four to eight healthy links. In the run that finished it received 1.2 GB, though no payload was sent. So most of that was probably probes: each peer has only the hub for a witness, and tests what the hub's socket dropped.
+
+To excuse each session's first gaps after an overflow, however late they show, did not help: 40 s, and five links named. It was dropped.
+A peer would have to be told of the overflow, or all probes toward one process would need one budget.
+
 ## Datagrams that wait for ARP
 
 | Option | Why not, or why |

@@ -1,6 +1,6 @@
 # PL1: Many connects at once never finish
 
-**State:** mended.
+**State:** partly mended. The 768 connects take 1 s. With 511 real peers on two cores, the 4,088 take 20 s or over 40, and healthy links are named.
 
 **Found by.** A tester, on the unchanged programs of `c39960d5`.
 
