@@ -8,7 +8,7 @@
 
 **Cause.** The recovery removed the reducer's hooks, and refused only forward passes.
 
-**Fix.** The nodes that accumulate the parameters' gradients raise, until a new DDP or the bare module has run a forward pass. A new DDP's constructor is not enough, since its reducer ignores a backward pass that it did not expect. An old graph that is run after a new forward pass is not caught, because old and new graphs share those nodes.
+**Fix.** DDP's forward pass marks its outputs, whose backward pass raises if a recovery has come since. A first fix guarded the parameters instead, which old and new graphs share, and [failed both ways](FD3-the-guard-on-parameters-fails-both-ways.md).
 
 **Test.** `python/tests/test_half_steps.py`.
 

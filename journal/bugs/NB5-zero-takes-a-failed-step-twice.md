@@ -8,8 +8,8 @@
 
 **Cause.** The optimizer had updated its shard when its broadcast failed, and `recover` knew only DDP and FSDP.
 
-**Fix.** Hooks note each step's beginning and end. After a recovery, an optimizer whose step had not ended, and whose parameters' versions have changed, raises until its state is loaded. To refuse every step that was cut short would have caught Lightning's closures, which fail before any write. A write through `.data` changes no version, and is not noticed.
+**Fix.** Hooks note each step's beginning and end. After a recovery, an optimizer whose step was cut short raises until its state is loaded. One that was given a closure and has changed no parameter's version is spared, since Lightning's steps fail there. A first fix went by versions alone, and [missed writes](FD1-versions-do-not-show-every-write.md).
 
 **Test.** `python/tests/test_half_steps.py`.
 
-**Cost.** About 0.23 ms a step for 1,000 parameters.
+**Cost.** An optimizer whose call comes before any write is refused too, unless it is given a closure. A step with a closure takes about 0.23 ms more for 1,000 parameters.

@@ -3,6 +3,10 @@
 import copy
 import os
 import pickle
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -26,14 +30,17 @@ def test_a_backward_pass_from_before_a_recovery_is_refused_and_any_later_one_is_
         model = DistributedDataParallel(module := layers()[:1])
         for wraps in (True, True, False):
             old = loss(model, 0)
+            if not wraps:
+                del model
             graywire.torch.recover(0)
             loss(pickle.loads(pickle.dumps(module)), 0).backward()
             with torch.no_grad():
                 loss(module, 0)
             model = DistributedDataParallel(module) if wraps else module
+            loss(module, 0).backward()
+            loss(model, 0).backward()
             with pytest.raises(graywire.GraywireError, match="would not be summed"):
                 old.backward()
-            loss(model, 0).backward()
             assert not any(it._forward_pre_hooks for it in module.modules())
 
     job.run(main)
@@ -55,7 +62,19 @@ class Clipping(SGD):
         super().step(closure)
 
 
+class Stealthy(SGD):
+    """Its write raises no version."""
+
+    averager = None
+
+    def step(self, closure=None):
+        self.param_groups[0]["params"][0].data.add_(1)
+        dist.barrier()
+
+
 OPTIMIZERS = {
+    "stealthy": lambda it: Stealthy(it, lr=1),
+    "fused zero": lambda it: ZeroRedundancyOptimizer(it, SGD, lr=1, fused=True),
     "zero": lambda it: ZeroRedundancyOptimizer(it, SGD, lr=1),
     "local": lambda it: PostLocalSGDOptimizer(SGD(it, lr=1), PeriodicModelAverager(1)),
     "own": lambda it: Averaging(it, lr=1),
@@ -65,7 +84,7 @@ OPTIMIZERS = {
 
 
 @pytest.mark.parametrize("kind", OPTIMIZERS)
-def test_an_update_that_failed_after_a_write_is_refused_until_it_is_loaded(job, kind):
+def test_an_update_that_was_cut_short_is_refused_until_it_is_loaded(job, kind):
     def main():
         init()
         # This has PyTorch hook the base class's step.
@@ -73,16 +92,17 @@ def test_an_update_that_failed_after_a_write_is_refused_until_it_is_loaded(job, 
         model = DistributedDataParallel(module := layers())
         optimizer = OPTIMIZERS[kind](list(module.parameters()))
         plain = SGD(module.parameters(), lr=1)
-        saved = copy.deepcopy((plain if kind == "zero" else optimizer).state_dict())
+        saved = copy.deepcopy((plain if "zero" in kind else optimizer).state_dict())
         loss(model, 0).backward()
         dist.barrier()
         graywire.torch.abandon()
         with pytest.raises(graywire.GraywireError):
             optimizer.step(*[dist.barrier] * (kind == "closure"))
         graywire.torch.recover(0)
-        if kind not in ("clipping", "closure"):
-            with pytest.raises(graywire.GraywireError, match="would apply that twice"):
-                optimizer.step()
+        if kind != "closure":
+            for use in optimizer.step, optimizer.state_dict:
+                with pytest.raises(graywire.GraywireError, match="would apply that twice"):
+                    use()
             optimizer.load_state_dict(saved)
         optimizer.step()
 
@@ -147,3 +167,85 @@ def test_fsdp2_is_reset_after_a_failure_in_its_pass_though_it_shards_on_gloo(job
 
     job.size, job.variables["GLOO_SOCKET_IFNAME"], faults = 2, "lo", []
     assert all(job.run(main))
+
+
+@can_reset
+def test_nor_does_it_keep_microbatches_from_before_a_recovery(job, tmp_path):
+    def main():
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("graywire", f"file://{tmp_path}/store", rank=rank, world_size=2)
+        model = sharded(DeviceMesh.from_group(dist.new_group(backend="gloo"), "cpu"))
+        gradients = []
+        for has_failed in False, True:
+            if has_failed:
+                model.set_requires_gradient_sync(False)
+                loss(model, 1).backward()
+                graywire.torch.recover(0)
+                model.set_requires_gradient_sync(True)
+            model.zero_grad()
+            loss(model, 0).backward()
+            gradients.append([it.grad.to_local().tolist() for it in model.parameters()])
+        return gradients[0] == gradients[1]
+
+    job.size, job.variables["GLOO_SOCKET_IFNAME"] = 2, "lo"
+    assert all(job.run(main))
+
+
+def test_a_label_ends_with_another_backends_default_group(job, tmp_path):
+    def main():
+        rank = int(os.environ["RANK"])
+        for run in range(2):
+            dist.init_process_group("gloo", f"file://{tmp_path}/{run}", rank=rank, world_size=2)
+            dist.all_reduce(torch.ones(1), group=dist.new_group(backend="graywire"))
+            graywire.torch.label(rank)
+            dist.destroy_process_group()
+
+    job.size, job.variables["GLOO_SOCKET_IFNAME"] = 2, "lo"
+    job.run(main)
+
+
+@can_reset
+def test_another_threads_pass_of_an_fsdp2_on_gloo_goes_on_through_a_recovery(job, tmp_path):
+    def main():
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("graywire", f"file://{tmp_path}/store", rank=rank, world_size=2)
+        model = sharded(DeviceMesh.from_group(dist.new_group(backend="gloo"), "cpu"))
+        evaluate, meet = torch.no_grad()(lambda: loss(model, 0).item()), threading.Barrier(2)
+        expected = evaluate()
+
+        def pause(*_):
+            meet.wait()
+            meet.wait()
+
+        model[1].register_forward_pre_hook(pause)
+        found = ThreadPoolExecutor().submit(evaluate)
+        meet.wait()
+        graywire.torch.recover(0)
+        meet.wait()
+        return found.result() == expected
+
+    job.size, job.variables["GLOO_SOCKET_IFNAME"] = 2, "lo"
+    assert all(job.run(main))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FD12")
+def test_known_issue_a_scheduler_hides_no_update_that_was_cut_short():
+    script = """
+import torch, torch.distributed as dist, graywire.torch
+from torch.distributed.optim import PostLocalSGDOptimizer
+class Averager:
+    def average_parameters(self, params):
+        raise graywire.GraywireError("a call has failed")
+dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
+module = torch.nn.Linear(1, 1)
+optimizer = PostLocalSGDOptimizer(torch.optim.SGD(module.parameters()), Averager())
+scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+torch.nn.parallel.DistributedDataParallel(module)
+for _ in range(2):
+    try:
+        optimizer.step()
+    except graywire.GraywireError as error:
+        print(error)
+        graywire.torch.recover(0)
+"""
+    assert "twice" in subprocess.check_output([sys.executable, "-c", script], text=True)

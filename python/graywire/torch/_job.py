@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import time
+import weakref
 from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
 from datetime import timedelta
@@ -57,6 +58,8 @@ _can_start_again = False
 _patience = timedelta()
 #: What :func:`label` was last given since ``init_process_group``.
 _label: int | None = None
+#: The default group of that time, if it was another backend's, whose successor is made unseen.
+_labelled: "weakref.ref[dist.ProcessGroup] | None" = None
 
 
 def init_process_group(**options: Any) -> None:
@@ -248,14 +251,15 @@ def label(step: int | None) -> None:
 
     That includes the groups that are made, shrunk or reconfigured later.
     """
-    global _label
-    _label = step
+    global _label, _labelled
+    foreign = None if any(it.is_default for it in _live()) else dist.group.WORLD
+    _label, _labelled = step, None if foreign is None else weakref.ref(foreign)
     for group in _live():
         group.communicator.step = step
 
 
 def _enter(group: Group, is_separate: bool) -> None:
-    if not is_separate:
+    if not is_separate and (_labelled is None or _labelled() is dist.group.WORLD):
         group.communicator.step = _label
     (_separate if is_separate else _groups).append(group)
 

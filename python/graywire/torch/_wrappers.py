@@ -9,6 +9,7 @@ import sys
 import traceback
 import weakref
 from collections.abc import Iterable
+from types import FrameType
 from typing import Any, NoReturn
 
 import torch
@@ -21,7 +22,7 @@ from torch.nn.parallel import DistributedDataParallel
 from graywire import GraywireError
 from graywire._pytorch import NAME
 from graywire.torch._gradients import check_cleared, mark_lost
-from graywire.torch._half_steps import mark_half_updates, note_ddp, refuse_old_graphs
+from graywire.torch._half_steps import mark_graphs, note_ddp, note_recovery
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
 #: The DDPs from before a recovery that held nothing of a step, and so may go on or be replaced.
@@ -35,14 +36,16 @@ def reset_wrappers() -> None:
     for group in [it for it in queues if is_ours([it])]:
         del queues[group]
     for wrapper in list(_wrappers):
-        if is_ours([getattr(wrapper, "process_group", None)]) or _were_cut_short([wrapper]):
+        if is_ours([getattr(wrapper, "process_group", None)]) or _were_cut_short(
+            [wrapper], [wrapper]
+        ):
             _retire(wrapper)
     states: set[Any] = {reference() for reference in _module_state_mapping.values()}
     roots = [it for it in states if _is_a(it, "_fully_shard._fsdp_state", "FSDPState")]
     # Of roots that share a context, none can be reset before the one whose reduction is open.
     for root in sorted((it for it in roots if it._is_root), key=_awaits_anothers_reduction):
         _reset_fsdp2(root)
-    mark_half_updates()
+    note_recovery()
 
 
 def _awaits_anothers_reduction(root: Any) -> bool:
@@ -57,7 +60,6 @@ def _retire(wrapper: Any) -> None:
     # The failure may have ended its constructor.
     elif getattr(wrapper, "_lazy_init_ran", False):
         _retire_ddp(wrapper)
-        refuse_old_graphs(wrapper.module)
     else:
         _spared.add(wrapper)
 
@@ -86,7 +88,9 @@ def _reset_fsdp2(root: Any) -> None:
     shards = (getattr(it.mesh_info, name, None) for it in groups for name in names)
     context = root._state_ctx
     is_begun = context.post_backward_final_callback_queued or context.iter_forward_root is not None
-    if not (is_ours(shards) or _were_cut_short([*context.all_states, *groups], is_begun)):
+    is_begun |= any(_has_unsharded_gradient(it) for group in groups for it in group.fsdp_params)
+    modules = [it for state in context.all_states for it in state._modules]
+    if not (is_ours(shards) or _were_cut_short([*context.all_states, *groups], modules, is_begun)):
         return
     if not hasattr(root, "_reset_iter_state"):
         remedy = "build it again and load its weights, or use a PyTorch with `reset_iter_state`"
@@ -107,14 +111,29 @@ def _reset_fsdp2(root: Any) -> None:
     root._pre_backward = check_first
 
 
-def _were_cut_short(parts: list[Any], is_begun: bool = False) -> bool:
+def _has_unsharded_gradient(parameter: Any) -> bool:
+    """As it has between microbatches that are not reduced."""
+    unsharded = getattr(getattr(parameter, "_unsharded_param", None), "grad", None)
+    return unsharded is not None or parameter.unsharded_accumulated_grad is not None
+
+
+def _were_cut_short(parts: list[Any], modules: list[Any], is_begun: bool = False) -> bool:
     """Whether an error has ended a pass of these parts of an FSDP, whichever backend it shards on."""
     states = [vars(it).get("_training_state", vars(it).get("training_state")) for it in parts]
     if not (is_begun or any(getattr(it, "name", "IDLE") != "IDLE" for it in states)):
         return False
-    # A pass that recovers from within will go on.
-    codes = {frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())}
-    return torch._C._current_graph_task_id() < 0 and Module._call_impl.__code__ not in codes
+    # A pass that recovers from within will go on, and so will another thread's.
+    stacks = map(traceback.walk_stack, sys._current_frames().values())
+    return torch._C._current_graph_task_id() < 0 and not any(
+        _is_pass_of(frame, modules) for stack in stacks for frame, _ in stack
+    )
+
+
+def _is_pass_of(frame: FrameType, modules: list[Any]) -> bool:
+    """A backward pass does not show whose it is."""
+    if frame.f_code is Module._call_impl.__code__:
+        return any(frame.f_locals.get("self") is it for it in modules)
+    return frame.f_code is torch.autograd.backward.__code__
 
 
 def _param_groups(state: Any) -> list[Any]:
@@ -152,7 +171,7 @@ def _note_wrapper(parent: Module, _name: str, child: Module | None) -> None:
     is_fsdp1 = _is_a(parent, "fully_sharded_data_parallel", "FullyShardedDataParallel")
     if child is not None and (is_fsdp1 or isinstance(parent, DistributedDataParallel)):
         _wrappers.add(parent)
-        note_ddp(parent, child)
+        note_ddp()
         trained = {it for it in child.parameters() if it.requires_grad}
         for earlier in list(_spared):
             has_gone_on = earlier is parent or getattr(earlier, "_lazy_init_ran", False)
@@ -172,4 +191,5 @@ def _note_copies() -> None:
 
 
 register_module_module_registration_hook(_note_wrapper)
+mark_graphs(is_ours)
 _note_copies()

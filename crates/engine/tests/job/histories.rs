@@ -127,6 +127,21 @@ fn a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step() {
     }
 }
 
+/// FA4.
+#[test]
+#[should_panic(expected = "no step")]
+fn known_issue_a_shrink_that_times_out_calls_for_no_step() {
+    let mut job = Job::new(3, 1);
+    assert!(matches!(shrink_alone(&mut job), Err(Error::TimedOut(_))));
+    let pair = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    assert!(job.engine(0).must_resync(pair), "no step is asked for");
+}
+
+fn shrink_alone(job: &mut Job) -> Result<Done, Error> {
+    let ticket = job.submit(0, WORLD, Request::Shrink { origin: WORLD, ranks: vec![0, 1] });
+    job.wait(ticket).result
+}
+
 #[test]
 fn a_call_that_was_acknowledged_after_a_shrink_is_not_listed_again_after_a_regrowth() {
     let mut job = Job::retrying_in_place(3, 1);
