@@ -5,6 +5,13 @@ chosen. A figure is as it was measured then, on the code of that time. Reports t
 are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
 - [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
+- [one-owner.md](one-owner.md): a block of a retired heap counts as lent for good, and whatever ends calls waits until their memory is free.
+- [one-place-for-all.md](one-place-for-all.md): the cases in which ranks must prove by a step, or a copy of the state, that they are at one place.
+- [counting-runs.md](counting-runs.md): a wrapper's n-th run meets only the others' n-th.
+- [last-copies.md](last-copies.md): every host writes out the pieces that the folder lacks, in place of the launchers' notes of who has the last copy.
+- [descent.md](descent.md): how a snapshot proves that the run descends from it.
+- [hidden-state.md](hidden-state.md): digests of the next batches, and files' dates in the label. Both were built, and lost.
+- [uplinks-that-never-part.md](uplinks-that-never-part.md): a hidden link no longer shows where it leads, so agents now hide none.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [last-runs-at-size.md](last-runs-at-size.md): the final code leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
 - [checks.md](checks.md): each independent check of the promises, and what it found.

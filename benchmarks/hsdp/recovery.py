@@ -28,6 +28,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import torch
+
 from graywire.run import __main__ as launcher
 from graywire.run import preload
 
@@ -243,6 +245,7 @@ def main() -> None:
     options = parser.parse_args()
     options.width = options.width or (128 if options.trial == "kills" else 1152)
     options.count = options.count or {"cost": 60, "faults": 3, "kills": 334}[options.trial]
+    torch.set_num_threads(1)
     preload.load([])
     for layout in options.layouts.split(","):
         {"cost": cost, "faults": faults, "kills": kills}[options.trial](options, layout)

@@ -36,6 +36,16 @@ pub fn assert_only_a_step_goes_on(job: &mut Job, requests: [(Rank, Ticket); 2]) 
     assert_in_step(job, WORLD);
 }
 
+/// Two ranks go on at once if they retry in place, and otherwise only with a step.
+#[track_caller]
+pub fn assert_goes_on(job: &mut Job) {
+    if job.config.retry_in_place {
+        return assert_in_step(job, WORLD);
+    }
+    let refused = [0, 1].map(|rank| add(job, rank, WORLD, 1));
+    assert_only_a_step_goes_on(job, refused);
+}
+
 #[track_caller]
 pub fn assert_in_step(job: &mut Job, group: GroupId) {
     for ticket in [0, 1].map(|rank| add(job, rank, group, 10)) {
@@ -138,6 +148,20 @@ fn batches_that_are_retried_out_of_step_fail_until_all_resync() {
     job.run_for(MOMENT);
     let resyncs = [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync));
     assert_only_a_step_goes_on(&mut job, resyncs);
+}
+
+#[test]
+fn by_default_a_call_after_a_join_that_timed_out_counts_too_and_all_need_a_step() {
+    let mut job = Job::new(2, 1);
+    let now = job.now;
+    job.engine(0).abandon(now, WORLD);
+    job.run_for(MOMENT);
+    let join = job.submit(1, WORLD, Request::Join);
+    assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
+    assert_fails(&mut job, 1, WORLD);
+    assert_eq!(job.engine(1).calls(WORLD), 1);
+    job.join(WORLD, &[0, 1]);
+    assert_goes_on(&mut job);
 }
 
 #[test]

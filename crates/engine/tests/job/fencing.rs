@@ -68,14 +68,20 @@ fn after_a_fenced_call_that_committed_no_call_runs_until_all_give_a_step() {
 #[test]
 fn calls_are_counted_and_fenced_until_that_is_acknowledged() {
     on_both_paths(|| {
-        let mut job = split(Job::retrying_in_place(1, 2));
-        assert_fenced(&mut job, 1);
-        assert!(
-            matches!(assert_fails(&mut job, 0, WORLD), Cause::Unacknowledged(who) if who.rank == 1)
-        );
-        job.join(WORLD, &[0, 1]);
-        assert_eq!(job.engine(1).acknowledge(WORLD).unwrap()[2..], [ended(2, false)]);
-        assert_in_step(&mut job, WORLD);
+        for in_place in [false, true] {
+            let mut job = split(Job::adjusted(1, 2, |it| it.config.retry_in_place = in_place));
+            assert_fenced(&mut job, 1);
+            assert!(
+                matches!(assert_fails(&mut job, 0, WORLD), Cause::Unacknowledged(who) if who.rank == 1)
+            );
+            job.join(WORLD, &[0, 1]);
+            assert_eq!(job.engine(1).acknowledge(WORLD).unwrap()[2..], [ended(2, false)]);
+            assert_eq!(job.engine(1).must_resync(WORLD), !in_place);
+            if !in_place {
+                assert_eq!(resync(&mut job, || Request::ResyncAt(0)), [Ok(()), Ok(())]);
+            }
+            assert_in_step(&mut job, WORLD);
+        }
     });
 }
 

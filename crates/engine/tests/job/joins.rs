@@ -5,7 +5,7 @@ use std::time::Duration;
 use graywire_engine::{Cause, Done, Error, Request};
 
 use crate::counting::{
-    MOMENT, WORLD, add, assert_fails, assert_in_step, assert_only_a_step_goes_on,
+    MOMENT, WORLD, add, assert_fails, assert_goes_on, assert_in_step, assert_only_a_step_goes_on,
 };
 use crate::harness::{DEADLINE, Job};
 use crate::settling::empty_broadcast;
@@ -90,14 +90,14 @@ fn a_rank_that_is_still_joining_is_told_of_an_exit() {
 
 #[test]
 fn a_join_that_has_timed_out_votes_no_more() {
-    for hasty in [0, 1] {
-        let mut job = failed(Job::retrying_in_place(2, 1));
+    for (hasty, in_place) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut job = failed(Job::adjusted(2, 1, |it| it.config.retry_in_place = in_place));
         for rank in [hasty, 1 - hasty] {
             let join = job.submit(rank, WORLD, Request::Join);
             assert_eq!(job.wait(join).result, Err(Error::TimedOut(DEADLINE)));
         }
         job.join(WORLD, &[0, 1]);
-        assert_in_step(&mut job, WORLD);
+        assert_goes_on(&mut job);
     }
 }
 
