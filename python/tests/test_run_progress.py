@@ -1,13 +1,19 @@
 """A run that has enough sound hosts goes on, and one that gets no further ends."""
 
+import contextlib
+from functools import partial
+
 import pytest
+import torch.distributed as dist
 from test_checkpoints import Site
-from test_run_plans import spare_of
+from test_run_plans import planned, spare_of
 from test_run_saves import saving
 from test_run_silence import strike
+from test_snapshot_calls import attempt  # noqa: F401
 from virtual_run import Network, started
 
 from graywire import _lease
+from graywire.torch import Run, train
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -39,6 +45,49 @@ def test_ms9_a_job_that_has_grown_by_a_bad_host_goes_on_without_it(hosts, leeway
     network.broken = set()
     network.start(hosts), network.run(10)
     assert len(network.places()) == hosts + 1
+
+
+@pytest.mark.parametrize(("step", "goes_on"), [(0, False), (10, False), (11, True)])
+def test_tr4_after_a_miss_only_a_further_snapshot_begins_the_count_again(step, goes_on):
+    news = {"is_training": True, "progress": (1, step), "has_missed": True}
+    plan = planned({"failure": "x"}, news, limit=2, failures=2, progress=(1, 10))
+    assert (not plan.end) == goes_on
+
+
+def test_tr4_ranks_say_when_they_pass_a_snapshot_over(attempt, tmp_path):  # noqa: F811
+    def script(log):
+        words = []
+        _lease.tell = lambda what, *_: words.append(what)
+
+        def step(n):
+            dist.barrier()
+            if n == 8:
+                raise KeyboardInterrupt(log)
+
+        with contextlib.suppress(KeyboardInterrupt):
+            train(lambda: Run(step, {}, ignore=[words]), 12, every=3, memory=tmp_path)
+        return "missed" in words
+
+    run = {"GRAYWIRE_SUPERVISOR": f"{attempt.launcher.pid} run"}
+    assert [attempt(partial(script, it), **run) for it in "aab"] == [False, False, True]
+
+
+@pytest.mark.parametrize(("size", "first"), [(3, 2), (4, 3), (2, 4), (3, 4)])
+def test_tr5_a_requeue_has_the_size_of_its_snapshot(size, first):
+    network = Network(size, 2, 0, leeway=2)
+    network.tie_breaker, network.kept_ranks = 0, size
+    network.kept_at = network.kept_steps = dict.fromkeys(range(size), 1000)
+    network.start(*range(first)), network.run(20)
+    network.start(*range(4)), network.run(10)
+    assert set(network.sizes.values()) == {size} and len(network.places()) == size
+
+
+def test_but_it_waits_for_that_many_hosts_only_until_the_join_timeout():
+    network = Network(0, 2, 0, leeway=1, join_timeout=20)
+    network.kept_ranks, network.kept_at = 3, {0: 1000, 1: 1000}
+    network.kept_steps = network.kept_at
+    network.start(0, 1), network.run(30)
+    assert len(network.places()) == 2
 
 
 def test_no8_under_train_a_spare_of_another_size_takes_no_place():

@@ -272,6 +272,7 @@ def test_a_launcher_can_tell_that_its_host_has_a_named_runs_copies(attempt, tmp_
         monkeypatch.setenv("GRAYWIRE_RUN", name)
         assert bool(last_kept(tmp_path).at) == (name == "a")
         assert last_kept(tmp_path).step == 6 * (name == "a")
+        assert last_kept(tmp_path).ranks == 2 * (name == "a")
 
 
 def test_tc12_no_job_is_ended_for_a_call_that_has_returned(attempt, tmp_path, monkeypatch):

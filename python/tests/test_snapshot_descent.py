@@ -319,7 +319,7 @@ def step(n):
         (folder / f"saved.{n + 1}").touch(), dist.barrier(), os._exit(143)
     time.sleep(0.05)
 
-run = lambda: graywire.torch.Run(step, {}, latest, [told], latest)
+run = lambda: graywire.torch.Run(step, {}, latest, [told, "HOST", "TORCHELASTIC_RESTART_COUNT"], latest)
 graywire.torch.train(run, 10**6, every=10**5, memory=folder / os.environ["HOST"] / "memory")
 """
 

@@ -14,7 +14,7 @@ from test_snapshot_trials import add_up
 from test_train_internals import fitting
 from torch import nn
 
-from graywire.torch import Run, train
+from graywire.torch import Refused, Run, train
 
 # ruff: noqa: F811
 
@@ -28,6 +28,55 @@ def ordered(monkeypatch):
         return make(trial, mode)
 
     monkeypatch.setattr(Trial, "_main", main)
+
+
+@pytest.mark.xfail(strict=True, reason="FC9: a static graph's buckets get another order")
+def test_known_issue_fc9_ddp_with_ordered_sums_and_a_static_graph(tmp_path, ordered):
+    def script(_):
+        layers = nn.Sequential(nn.Linear(8, 64), nn.Linear(64, 4096), nn.Linear(4096, 16))
+        return fitting(nn.parallel.DistributedDataParallel(layers, static_graph=True))
+
+    trial = Trial(tmp_path, script, size=4, steps=8)
+    assert not any(trial.run("harmed", stop=5) + trial.run("harmed"))
+
+
+class Notes:
+    def __init__(self):
+        self.rows = self.seconds = 0
+
+    def state_dict(self):
+        return dict(vars(self))
+
+    def load_state_dict(self, saved):
+        vars(self).update(saved)
+
+
+@pytest.mark.parametrize("kind", ["dictionary", "object"])
+@pytest.mark.parametrize("odd", ["seconds", "rows"])
+def test_tr7_only_what_ignore_names_in_the_state_may_differ_in_a_replay(
+    attempt, tmp_path, kind, odd
+):
+    def script(dies_in):
+        def build():
+            notes = Notes() if kind == "object" else {"rows": 0, "seconds": 0}
+
+            def step(n):
+                (notes if kind == "dictionary" else vars(notes))[odd] += os.getpid()
+                dist.barrier()
+                if n == dies_in:
+                    raise KeyboardInterrupt
+
+            return Run(step, {"notes": notes}, ignore=["notes.seconds", "dies_in"])
+
+        try:
+            train(build, 12, every=3, memory=tmp_path)
+        except (KeyboardInterrupt, Refused) as error:
+            return str(error)
+        return "returned"
+
+    attempt(partial(script, 8), GRAYWIRE_RUN="a")
+    end = attempt(partial(script, None), GRAYWIRE_RUN="a")
+    assert end == "returned" if odd == "seconds" else "step 6 gave other bits" in end
 
 
 def test_tr2_ddp_with_ordered_sums_gets_its_buckets_back(tmp_path, ordered):

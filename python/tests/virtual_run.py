@@ -35,6 +35,7 @@ class Machine:
         self.network, self.saving_s, self.saved_at = network, 0, None
         report = Report(f"h{index}", 2)
         kept = Kept(network.kept_at.get(index, 0), network.kept_steps.get(index, 0))
+        kept = kept._replace(ranks=network.kept_ranks)
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
         self.saves = Saves(network.folders, index)
         variables = network.variables
@@ -99,7 +100,7 @@ class Network:
         #: The host that has --node-rank 0 in a job that changes its size, and each job's size.
         self.tie_breaker, self.sizes = None, {}
         self.machines, self.ended, self.kept_at = {}, [], {}
-        self.kept_steps = {}
+        self.kept_steps, self.kept_ranks = {}, 0
         #: Pairs of a source and a target; hosts; and pairs of a host and a way.
         self.cut, self.paused, self.dead_nics = set(), set(), set()
         self.loss, self.replays_a_tick, self.sent = 0.02, 0, 0

@@ -23,6 +23,8 @@ class Kept(NamedTuple):
     #: When a record was last written, and the furthest step of a first call's. Both are 0 if none.
     at: float = 0.0
     step: int = 0
+    #: How many ranks have made that one.
+    ranks: int = 0
 
 
 class Copies:
@@ -74,7 +76,7 @@ class Copies:
 
 def last_kept(memory: Path | None = None, run: str = "") -> Kept:
     """What this host has of the run that ``GRAYWIRE_RUN`` names, or else of the launchers' ``run``."""
-    memory, at, step = memory or _USUAL, 0.0, 0
+    memory, at, furthest = memory or _USUAL, 0.0, (0, 0)
     for name in entries(memory) if runs.name() or run else ():
         with contextlib.suppress(OSError):
             is_wanted = name.removeprefix(_LINK).startswith(stem_of(run))
@@ -82,8 +84,9 @@ def last_kept(memory: Path | None = None, run: str = "") -> Kept:
                 at = max([at, *(it.stat().st_mtime for it in folder.glob(f"{PREFIX}*"))])
                 # A call that has returned is not worth the job that may have followed it.
                 if RETURNED not in marks(folder):
-                    step = max([step, *(it.step for it in records_in(folder) if it.is_first)])
-    return Kept(at, step)
+                    firsts = (it for it in records_in(folder) if it.is_first)
+                    furthest = max([furthest, *((it.step, len(it.members)) for it in firsts)])
+    return Kept(at, *furthest)
 
 
 def _private_folders(path: Path) -> Iterator[Path]:

@@ -113,9 +113,10 @@ def _take_note(plan: Plan, members: dict[str, Report], rules: Rules) -> Plan:
         is_training=plan.is_training or any(it.is_training for it in reports),
     )
     plan = _note_keepers(plan, members)
-    # A script that always fails after `train` may take the same snapshots in each job.
+    # A script that always fails may take the same snapshots in each job, if it never loads them.
+    may_repeat = plan.has_returned or any(it.has_missed for it in reports)
     progress = max((it.progress for it in reports), default=())
-    is_new = progress > (plan.progress if plan.has_returned else ())
+    is_new = progress > (plan.progress if may_repeat else ())
     # A restart that skips finished calls counts the next from 1.
     if is_new or any(it.has_advanced for it in reports):
         # A drain would try a bad spare again at every snapshot, and so would a job that can grow.

@@ -168,7 +168,7 @@ class Host:
     def _take_stock(self, run: str) -> None:
         """A run that the user has not named gets its name from the plan."""
         kept = self._kept(run)
-        self.note(kept_at=kept.at, kept_step=kept.step, run=run)
+        self.note(kept_at=kept.at, kept_step=kept.step, kept_ranks=kept.ranks, run=run)
         self.write_out()
 
     def _fork(self, rank: int, variables: dict[str, str]) -> None:
@@ -203,6 +203,8 @@ class Host:
                 self.note(is_training=True, is_between_calls=False)
             case "resumed":
                 job.resuming.add(rank)
+            case "missed":
+                self.note(has_missed=True)
             case "recovering":
                 job.recovering.add(rank)
             case "shares":

@@ -48,7 +48,21 @@ class Hosts:
         """Those that the next job may have. The snapshots of ``train`` fit only one."""
         if plan.is_training and plan.places:
             return range(len(plan.places), len(plan.places) + 1)
-        return range(self.rules.hosts, self.rules.most + 1)
+        sizes = range(self.rules.hosts, self.rules.most + 1)
+        if (kept := self._kept_size()) in sizes and (
+            kept <= len(self.staying) or not self.view.is_late
+        ):
+            return range(kept, kept + 1)
+        return sizes
+
+    def _kept_size(self) -> int:
+        """How many hosts an earlier start's snapshot needs, or 0 if that is not known."""
+        reports = [it for it in self.staying.values() if it.kept_step]
+        if not reports or len({it.size for it in self.staying.values()}) > 1:
+            return 0
+        newest = max(reports, key=lambda it: it.kept_at)
+        count, rest = divmod(newest.kept_ranks, newest.size)
+        return 0 if rest else count
 
     def would_grow(self, plan: Plan) -> bool:
         has_room = len(plan.places) + 1 in self.sizes(plan) and self.rules.may_swap
@@ -147,9 +161,10 @@ class Hosts:
                 )
             return plan._replace(awaited=awaited)
         sizes = self.sizes(plan)
-        if len(free) < min(sizes):
+        is_short = len(free) < min(sizes)
+        if is_short and (plan.places or len(free) < rules.hosts):
             return plan
-        if not plan.places and self._lacks_old_hosts(free):
+        if not plan.places and (is_short or self._lacks_old_hosts(free)):
             if not plan.awaited:
                 _log.warning(
                     "hosts that have this run's snapshots are missing: waiting up to %g s",

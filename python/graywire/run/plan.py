@@ -21,6 +21,8 @@ class Report(NamedTuple):
     #: furthest step of a first call's. Both are 0 if it kept none.
     kept_at: float = 0.0
     kept_step: int = 0
+    #: How many ranks have made that snapshot.
+    kept_ranks: int = 0
     #: The name under which it has looked for them.
     run: str = ""
     #: Whether it has had a place, so that ranks have searched its memory.
@@ -66,6 +68,8 @@ class Report(NamedTuple):
     #: In which of their calls of ``train`` ranks have last loaded, and whether ever from a snapshot.
     call: int = 0
     has_resumed: bool = False
+    #: Whether a call has gone to ``start`` although it had found an earlier job's snapshot.
+    has_missed: bool = False
     #: Whether a call has committed a snapshot beyond one that it loaded.
     has_advanced: bool = False
     #: Whether the last call that a rank has entered has returned.

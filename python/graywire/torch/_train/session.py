@@ -21,6 +21,7 @@ from graywire.torch._train import (
     wrappers,
 )
 from graywire.torch._train.callbacks import is_own_function
+from graywire.torch._train.agreement import gather
 from graywire.torch._train.contents import MEMORIES, Contents, lost
 from graywire.torch._train.feeding import feed_loaders
 from graywire.torch._train.guard import Guard
@@ -33,6 +34,8 @@ from graywire.torch._train.sources import Body, iterates
 from graywire.torch._train.state import State, Unsaved, naming
 
 _FORM, _ADDED = 3, 4
+#: Where the objects that save themselves begin among a snapshot's streams.
+_FIRST_SELF = 5
 
 
 @dataclass
@@ -245,11 +248,25 @@ class Session:
         return lost(had, has | dict(self.dropped.values()))
 
     def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:
-        """The names of all ranks' pieces after a replay, with the recorded ones where they may differ."""
+        """The names of all ranks' pieces after a replay, with the recorded ones where they may differ.
+
+        All ranks ask this together.
+        """
         rows = zip(table, recorded, strict=True)
         if self.form == 1:
             return [[*then[:2], now[2], then[3], *now[4:-_ADDED]] for now, then in rows]
-        return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
+        # An object's pickle has what `ignore` names in it. The list of the contents has the rest.
+        names = self.seal.names
+        own = [
+            at
+            for at, name in enumerate(self.state.selves, _FIRST_SELF)
+            if any(it.startswith(f"{name}.") for it in names)
+        ]
+        return [
+            [then[at] if at in loose else it for at, it in enumerate(now[:-_ADDED])]
+            + then[-_ADDED:]
+            for (now, then), loose in zip(rows, gather(own), strict=True)
+        ]
 
 
 def given(outer: Seal) -> dict[str, str]:

@@ -357,6 +357,7 @@ class Snapshots:
             if self.lineages.standings[lineage] != Standing.FOREIGN:
                 self.is_untroubled, why = False, "every copy of some piece of it is lost"
             else:
+                _lease.tell("missed") if lineage not in self.lineages.past else None
                 theirs = f"it is of {len(head.members)} ranks in {head.script}"
                 why = self.lineages.reasons.get(lineage, f"it is another call's, as {theirs}")
                 if runs.name() and lineage in self.lineages.unfinished and self.reached < 0:
