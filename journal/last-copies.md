@@ -29,7 +29,7 @@ Only the last was built, so the others have no numbers.
 | Write only the pieces that have one copy | A host would have to know what the others have, and that knowledge was the bug |
 | **Every host writes its pieces under their digests, in the background** | It costs one write of the save at each restart |
 
-Plain PyTorch cannot load pieces, so once a run is over one launcher joins them. That is a save like any other, and would stop a job's own. So launchers that are only told to end do not do it.
+Plain PyTorch cannot load pieces, so once a run is over one launcher joins them. That is a save like any other, and would stop a job's own. So launchers that are only told to end do it only if all are, and if no save is under way ([FC10](bugs/FC10-a-preempted-runs-best-model-is-never-joined.md)).
 
 ## What was wrong at first
 

@@ -218,6 +218,21 @@ def test_fc6_a_run_that_fails_for_want_of_a_host_leaves_its_last_save(start, mon
     assert run.join("AB") == [1, 1] and run.on_disk() == 2
 
 
+def test_fc10_so_does_one_whose_launchers_are_all_told_to_end(start):
+    (run := start("--nnodes=2")).saving("AB", 2)
+    run.signal("AB", signal.SIGTERM)
+    assert run.join("AB") == [143] * 2 and run.on_disk() == 3
+
+
+@pytest.mark.xfail(strict=True, reason="FC10: no later run knows of the folder")
+def test_known_issue_fc10_and_one_whose_launchers_are_killed_once_they_have_written(start):
+    (run := start("--nnodes=2")).saving("AB", 2)
+    latest = run.folder / "latest"
+    run.empty("A"), until(lambda: _rescue.has_all(latest, _disk.look(latest).pieces()))
+    run.signal("AB", signal.SIGSTOP), run.kill("AB")
+    assert run.on_disk() == 2
+
+
 def test_no7_a_drain_onto_a_spare_with_no_room_leaves_the_save_in_the_folder(start):
     drained, other = (run := start("--nnodes=2", "--spares=1")).saving("AB", 2)
     (run.folder / "C").mkdir(), (run.folder / "C" / "memory").touch()

@@ -59,11 +59,14 @@ def main() -> int:
     finally:
         forker.close(end.is_well)
         copies = launcher and launcher.host.copies
-        if launcher and (trouble := launcher.host.saves.end(end.is_final)):
+        if launcher and (trouble := launcher.host.saves.end()):
             copies, end = None, Exit(end.status or 1, f"{end.why}, but {trouble}")
         how = {"is_over": end.is_over, "is_well": end.is_well, "is_outrun": end.is_outrun}
         if copies and (words := copies.end(**how)):
             _log.info("%s", words)
+        # This comes last, since a scheduler may not leave the time for it.
+        if launcher and (end.is_final or (end.is_over and launcher.ending)):
+            launcher.host.saves.join(end.is_final)
     _log.log(logging.ERROR if end.status else logging.INFO, "%s", end.why)
     return end.status
 

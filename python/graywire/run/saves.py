@@ -70,12 +70,8 @@ class Saves:
         self._run, self._asked = run, self._asked + 1
         self._wake.set()
 
-    def end(self, is_final: bool) -> str:
-        """Call this once the ranks are dead. Returns why a save is still only in memory, if one is.
-
-        Args:
-            is_final: No job of this run can follow, on any host.
-        """
+    def end(self) -> str:
+        """Call this once the ranks are dead. Returns why a save is still only in memory, if one is."""
         # It is never released: the directories are about to be erased.
         self._turn.acquire()
         # An earlier run's copies stay in any case, and are no failure of this one.
@@ -83,13 +79,20 @@ class Saves:
             return trouble
         for root in filter(self._is_own, self._directories()):
             self._folders = dict.fromkeys(_rescue.copies_in(root), False) | self._folders
-        for folder, has_saved in self._folders.items() if is_final else ():
+        return ""
+
+    def join(self, is_final: bool) -> None:
+        """Makes checkpoints of the pieces, once no launcher of the run is going on.
+
+        Args:
+            is_final: The run has ended well or failed, so no requeue can be saving already.
+        """
+        for folder, has_saved in self._folders.items():
             try:
-                if _rescue.join(folder, self._run, may_interrupt=has_saved):
+                if _rescue.join(folder, self._run, may_interrupt=has_saved and is_final):
                     _log.info("the last save of %s is now its checkpoint on disk", folder)
             except (OSError, GraywireError) as error:
                 _log.warning("only a Reader can load the last save of %s: %s", folder, error)
-        return ""
 
     def _serve(self) -> None:
         while self._wake.wait():
