@@ -20,8 +20,8 @@ from graywire.torch._train import (
     loaders,
     wrappers,
 )
-from graywire.torch._train.callbacks import is_own_function
 from graywire.torch._train.agreement import gather
+from graywire.torch._train.callbacks import is_own_function
 from graywire.torch._train.contents import MEMORIES, Contents, lost
 from graywire.torch._train.feeding import feed_loaders
 from graywire.torch._train.guard import Guard
