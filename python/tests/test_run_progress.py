@@ -54,14 +54,15 @@ def test_tr4_after_a_miss_only_a_further_snapshot_begins_the_count_again(step, g
     assert (not plan.end) == goes_on
 
 
-def test_tr4_ranks_say_when_they_pass_a_snapshot_over(attempt, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("last", [1, 8])
+def test_tr4_ranks_say_when_they_pass_a_snapshot_over(attempt, tmp_path, last):  # noqa: F811
     def script(log):
         words = []
         _lease.tell = lambda what, *_: words.append(what)
 
         def step(n):
             dist.barrier()
-            if n == 8:
+            if n == last:
                 raise KeyboardInterrupt(log)
 
         with contextlib.suppress(KeyboardInterrupt):

@@ -352,12 +352,14 @@ class Snapshots:
 
     def _begin_afresh(self) -> None:
         """The last resort, which is refused or logged if the run may have been further."""
+        found = self.lineages.furthest.keys() - self.lineages.past
+        if any(self.lineages.standings[it] == Standing.FOREIGN for it in found):
+            _lease.tell("missed")
         passed = self.lineages.passed_over()
         for lineage, head in passed.items():
             if self.lineages.standings[lineage] != Standing.FOREIGN:
                 self.is_untroubled, why = False, "every copy of some piece of it is lost"
             else:
-                _lease.tell("missed") if lineage not in self.lineages.past else None
                 theirs = f"it is of {len(head.members)} ranks in {head.script}"
                 why = self.lineages.reasons.get(lineage, f"it is another call's, as {theirs}")
                 if runs.name() and lineage in self.lineages.unfinished and self.reached < 0:
