@@ -103,7 +103,7 @@ def test_an_uplink_to_a_spine_with_no_agent_is_left_but_never_hidden_from_frr(st
     leaf, key = fabric.nodes["l0"], tmp_path / "key"
     key.write_text(secrets.token_hex(16))
     words = [GRAYWIRE, "agent", "swu*", "--key-file", key, "--state", tmp_path / "state"]
-    agent = leaf.start(*words, stderr=subprocess.PIPE, text=True)
+    agent = leaf.start(*words, "--uplinks=withdraw", stderr=subprocess.PIPE, text=True)
     stack.callback(agent.kill)
     assert any("no agent answers" in line for line in agent.stderr)
     leaf.run(GRAYWIRE, "agent", "submit", "swu0", "--loss=0.01", "--seconds=600", "--key-file", key)
@@ -111,3 +111,16 @@ def test_an_uplink_to_a_spine_with_no_agent_is_left_but_never_hidden_from_frr(st
     assert not happens(lambda: "swu0" not in fabric.next_hops("l1", "l0"), 3)
     fabric.nodes["l1"].ip("link set swu1 down", "link set swu2 down")
     wait_for("it is used again", lambda: fabric.next_hops("l0", "l1") == {"swu0"})
+
+
+def test_by_default_an_agent_changes_no_route(stack, tmp_path):
+    fabric = Fabric(stack, Shape(servers=2, nics=1, per_leaf=1))
+    leaf, key = fabric.nodes["l0"], tmp_path / "key"
+    key.write_text(secrets.token_hex(16))
+    words = [GRAYWIRE, "agent", "swu*", "--key-file", key, "--state", tmp_path / "state"]
+    agent = leaf.start(*words, stderr=subprocess.PIPE, text=True)
+    stack.callback(agent.kill)
+    assert any("no agent answers" in line for line in agent.stderr)
+    leaf.run(GRAYWIRE, "agent", "submit", "swu0", "--loss=0.01", "--seconds=600", "--key-file", key)
+    assert any("verdict=sick" in line for line in agent.stderr)
+    assert not happens(lambda: fabric.next_hops("l0", "l1") != {"swu0", "swu1"}, 2)

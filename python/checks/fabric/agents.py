@@ -41,7 +41,10 @@ def processor_s(processes: Iterable["subprocess.Popen[str]"]) -> float:
 
 
 class Agents:
-    """One at each end of `links`, at the priority that the systemd unit gives it, until `stack` ends."""
+    """One at each end of `links`, at the priority that the systemd unit gives it, until `stack` ends.
+
+    They withdraw faulty uplinks, unless `options` say otherwise.
+    """
 
     def __init__(
         self,
@@ -51,6 +54,8 @@ class Agents:
         options: Sequence[str] = (),
         each_line: Callable[[Line], None] = lambda line: None,
     ) -> None:
+        if not any(it.startswith("--uplinks") for it in options):
+            options = [*options, "--uplinks=withdraw"]
         self._nodes, self._options, self._each_line = nodes, options, each_line
         self._folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         (self._folder / "key").write_text(secrets.token_hex(16))

@@ -28,7 +28,9 @@ pub struct Agent {
     #[arg(value_parser = clap::value_parser!(u32).range(..=100_000))]
     probe_rate: u32,
     /// What to do about a faulty uplink, where a routing daemon such as FRR runs
-    #[arg(long, value_enum, default_value = "withdraw")]
+    // `withdraw` moves traffic off a gray uplink within 200 ms. It is off because a second fault can then
+    // part two leaves, and suits a fabric with no aggregates. See `journal/uplinks-that-never-part.md`.
+    #[arg(long, value_enum, default_value = "report")]
     uplinks: Uplinks,
     /// Where to take submissions, and word from neighbours whose link is dead (UDP)
     #[arg(long, value_name = "ADDRESS", default_value_t = ([0; 4], DEFAULT_PORT).into())]
@@ -68,7 +70,7 @@ enum Counting {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Uplinks {
-    /// Take it out of ECMP until it is fit, wherever there is a better way
+    /// Take it out of ECMP until it is fit, wherever there is a better way. A second fault can then part two leaves
     Withdraw,
     /// Only tell the log, the metrics and the hook
     Report,
