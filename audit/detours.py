@@ -41,7 +41,7 @@ class Trial:
             print(f"BROKE {words}", *self.agents.lines[-12:], sep="\n    ")
 
     def has_detours(self, node: str) -> bool:
-        words = ["ip", "route", "show", "proto", "zebra", "metric", "19"]
+        words = ["ip", "route", "show", "proto", "redirect", "metric", "19"]
         return bool(self.fabric.nodes[node].run(*words).strip())
 
     def ports_out(self, node: str) -> set[str]:

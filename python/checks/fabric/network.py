@@ -87,7 +87,7 @@ class Fabric:
                 self.nodes[leaf].run("ip", "-json", "route", "show", "proto", "bgp")
             )
             hops = sum(len(it.get("nexthops", [it])) for it in routes if it["dst"].endswith("/24"))
-            has_detours = self.nodes[leaf].run("ip", "route", "show", "proto", "zebra").strip()
+            has_detours = self.nodes[leaf].run("ip", "route", "show", "proto", "redirect").strip()
             expected = (len(shape.access) - len(shape.under(leaf))) * shape.spines
             return hops == expected and not has_detours
 

@@ -34,7 +34,7 @@ use crate::message::MAX_BYTES;
 use crate::metrics::{self, Scrapes};
 use crate::standing::Standing;
 use crate::subscribers::Subscribers;
-use crate::uplinks::Uplinks;
+use crate::uplinks::{Uplinks, Warnings};
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched, log_fields};
 use crate::{
@@ -96,6 +96,8 @@ struct Daemon {
     kept: Kept,
     hook: Option<Hook>,
     uplinks: Option<Uplinks>,
+    /// The warnings that have been sent to the neighbours as news.
+    warned: Warnings,
     scrapes: Option<Scrapes>,
     /// What the next submission must carry.
     ticket: u64,
@@ -150,6 +152,7 @@ pub fn run(config: Config) -> io::Result<()> {
             // A tick's probes may take all of it, and a verdict must not wait for them.
             daemon.publish();
             daemon.tick();
+            daemon.send_new_warnings();
             // Ticks that were missed are not made up for.
             tick_at = (tick_at + TICK).max(now + TICK / 2);
         }
@@ -221,6 +224,7 @@ impl Daemon {
             far_ends: FarEnds::default(),
             hook: config.hook.clone().map(Hook::start).transpose()?,
             uplinks: config.withdraws.then(Uplinks::start).transpose()?,
+            warned: Warnings::default(),
             scrapes: None,
             ticket: fresh()?,
             ticks: 0,

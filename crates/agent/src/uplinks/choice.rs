@@ -1,8 +1,8 @@
 //! Which next hops each route keeps. It opens no socket, reads no clock and remembers nothing.
 //!
 //! A route only ever keeps some of the next hops that the routing daemon has given it, and at least
-//! one. The daemons' paths lead to their destinations whichever next hop each router takes. So no
-//! verdict, warning or restart, in whatever order, can part two routers that the daemons have joined.
+//! one. So no verdict, warning or restart can part two routers while all of the daemons' next hops
+//! work. Where there is reason to doubt that, a gray way stays.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,8 @@ pub struct Link {
     /// The agent at its other end, and what that has said.
     pub neighbour: Option<u32>,
     pub warnings: Warnings,
+    /// Whether an agent was there, and has fallen silent.
+    pub is_mute: bool,
 }
 
 #[derive(Default)]
@@ -51,17 +53,20 @@ pub fn choose<'a>(links: &[Link], routes: impl Iterator<Item = Route<'a>>) -> Ch
     for Route { destination, ports } in routes {
         let key = LazyCell::new(|| warnings::key(destination));
         let mut ways = Vec::from_iter(ports.iter().map(|&port| {
-            let Link { loss_ppm, neighbour, warnings, .. } =
+            let Link { loss_ppm, neighbour, warnings, is_mute, .. } =
                 links.get(&port).unwrap_or(&&unwatched);
             let beyond = if warnings.is_empty() { Harm::NONE } else { warnings.harm(*key) };
+            let beyond = if *is_mute { Harm::UNKNOWN } else { beyond };
             let (harm, is_fit) = (Harm::of(*loss_ppm).max(beyond), loss_ppm.is_none());
             Way { harm, is_fit, neighbour: neighbour.ok_or(port), port }
         }));
         choice
             .avoided
             .extend(ways.iter().filter(|it| !it.is_fit && ports.len() > 1).map(|it| it.port));
-        keep_the_best(&mut ways);
-        let worst = ways.iter().map(|it| it.harm).max().filter(|it| *it > Harm::NONE);
+        // A neighbour offers a default route whether or not it can reach what lies behind that.
+        keep_the_best(&mut ways, destination.length > 0);
+        let known = ways.iter().map(|it| it.harm).filter(|it| *it != Harm::UNKNOWN).max();
+        let worst = known.or(ways.first().map(|it| it.harm)).filter(|it| *it > Harm::NONE);
         harms.extend(worst.map(|it| (destination, it)));
         if ways.len() < ports.len() {
             ways.sort_unstable_by_key(|it| it.port);
@@ -76,7 +81,8 @@ pub fn choose<'a>(links: &[Link], routes: impl Iterator<Item = Route<'a>>) -> Ch
 
 /// The worst go while a better one stays: every dead one, and gray ones while half of all stay. A
 /// neighbour that has warned may have most of the cables, so it also goes while half of the neighbours stay.
-fn keep_the_best(ways: &mut Vec<Way>) {
+/// A way of which nothing is known neither goes nor takes a gray one's place.
+fn keep_the_best(ways: &mut Vec<Way>, may_gray_go: bool) {
     if ways.iter().all(|it| it.harm == Harm::NONE) {
         return;
     }
@@ -86,12 +92,16 @@ fn keep_the_best(ways: &mut Vec<Way>) {
         BTreeSet::from_iter(others.map(|it| it.neighbour)).len()
     };
     let all = ways.clone();
-    while let [best, .., worst] = ways[..]
-        && worst.harm > best.harm
-        && (worst.harm == Harm::DEAD
-            || ways.len() > all.len().div_ceil(2)
+    if all[0].harm < Harm::DEAD {
+        ways.retain(|it| it.harm < Harm::DEAD);
+    }
+    while may_gray_go
+        && let Some(at) = ways.iter().rposition(|it| it.harm < Harm::UNKNOWN)
+        && let worst = ways[at]
+        && worst.harm > ways[0].harm
+        && (ways.len() > all.len().div_ceil(2)
             || worst.is_fit && 2 * neighbours(ways, Some(worst)) >= neighbours(&all, None))
     {
-        ways.pop();
+        ways.remove(at);
     }
 }

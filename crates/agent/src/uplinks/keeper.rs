@@ -13,7 +13,7 @@ use crate::process::shell;
 const RENEWAL: Duration = Duration::from_secs(1);
 /// The kernel closes its input however the agent ends. `$0` is the metric.
 const SCRIPT: &str = r#"trap '' HUP INT TERM; [ "$(timeout 2 cat)" ] && exit
-for family in 4 6; do ip -$family route flush table all proto zebra metric "$0"; done"#;
+for family in 4 6; do ip -$family route flush table all proto redirect metric "$0"; done"#;
 
 /// A shell that does its work when this is dropped, unless it has been dismissed.
 pub struct Keeper {

@@ -28,7 +28,7 @@ pub use self::warnings::{Page, Warnings};
 use crate::linux::routes::Notices;
 use crate::linux::survey;
 
-/// The longest between reviews while any link has a verdict or a warning.
+/// The longest between reviews while any link has a verdict, a warning or a silent neighbour.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a look at the routes before their changes lead to another. It lets a daemon add
 /// again a route that it has just deleted.
@@ -115,7 +115,8 @@ fn serve(news: &Mailbox<Option<Vec<Link>>>, notices: &Notices, decisions: &Mailb
             }
             None => {}
         }
-        let is_busy = links.iter().any(|it| it.loss_ppm.is_some() || !it.warnings.is_empty());
+        let is_busy =
+            links.iter().any(|it| it.loss_ppm.is_some() || it.is_mute || !it.warnings.is_empty());
         if is_busy || looked_at.is_some() || told.is_none() || router.wants_a_look() {
             let age = looked_at.map_or(Duration::MAX, |it| it.elapsed());
             let is_due = age >= survey::INTERVAL || age >= LOOK_GAP && router.wants_a_look();

@@ -1,6 +1,7 @@
 //! The destinations that a router reaches only by faulty links, as it tells its neighbours.
 //!
-//! Each query carries one [`Page`] of the list, in turn. A page replaces all that its reader knew of
+//! Each query carries one [`Page`] of the list: what has changed, and otherwise each in turn.
+//! A page replaces all that its reader knew of
 //! a range of destinations, so pages may be lost, repeated or taken from lists of different ages.
 
 use std::net::IpAddr;
@@ -21,6 +22,8 @@ pub struct Harm(pub u8);
 
 impl Harm {
     pub const NONE: Self = Self(0);
+    /// An agent on the way has fallen silent, so the way may be sound or dead.
+    pub const UNKNOWN: Self = Self(u8::MAX - 1);
     pub const DEAD: Self = Self(u8::MAX);
 
     pub fn of(loss_ppm: Option<u32>) -> Self {
@@ -68,9 +71,13 @@ impl Warnings {
         self.0.is_none()
     }
 
-    /// How many queries it takes to tell them all, or that there are none.
-    pub fn pages(&self) -> usize {
-        self.entries_from(0).len().div_ceil(PAGE_ENTRIES).max(1)
+    /// Where the next page begins that a neighbour needs who has been `told` those. They are brought up to date with it.
+    pub fn news_for(&self, told: &mut Self) -> Option<u64> {
+        let (new, old) = (self.entries_from(0), told.entries_from(0));
+        let alike = new.iter().zip(old).take_while(|(a, b)| a == b).count();
+        let first = new.get(alike).into_iter().chain(old.get(alike)).min()? & !HARM_BITS;
+        told.hear(self.page(&mut { first }));
+        Some(first)
     }
 
     /// What befalls traffic for the destination that has this [`key`].
@@ -94,8 +101,10 @@ impl Warnings {
         let is_covered = |it: &u64| (first..=last).contains(it);
         let told = entries.into_iter().filter(|it| *it != 0).filter(is_covered);
         if !self.entries_from(first).iter().copied().take_while(is_covered).eq(told.clone()) {
-            let others = self.entries_from(0).iter().copied().filter(|it| !is_covered(it));
-            *self = Self::of(others.chain(told).collect());
+            let all = self.entries_from(0);
+            let before = &all[..all.partition_point(|it| *it < first)];
+            let after = &all[all.partition_point(|it| *it <= last)..];
+            *self = Self::of([before, &Vec::from_iter(told), after].concat());
         }
     }
 }

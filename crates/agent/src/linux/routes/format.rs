@@ -13,8 +13,11 @@ pub const DETOUR_METRIC: u32 = 19;
 pub const ROUTE_HEADER_BYTES: usize = 12;
 pub const OBJECT_HEADER_BYTES: usize = 8;
 const HOP_HEADER_BYTES: usize = 8;
-/// FRR passes over a route that seems to be its own. It would withdraw its own in favour of any other.
-const RTPROT_ZEBRA: u8 = 11;
+/// FRR would withdraw its own route in favour of any other that it saw. It passes over `redirect`, in
+/// notices and also in the table that it reads at its start.
+pub const DETOUR_PROTOCOL: u8 = libc::RTPROT_REDIRECT;
+/// `zebra`, which the detours of c39960d5 have.
+pub const OLD_DETOUR_PROTOCOL: u8 = 11;
 /// BGP, IS-IS and OSPF.
 const LEARNT: [u8; 3] = [186, 187, 188];
 const RTA_VIA: u16 = 18;
@@ -46,6 +49,8 @@ pub type Objects = BTreeMap<u32, Vec<u8>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Detour,
+    /// What an agent of c39960d5 has left behind.
+    OldDetour,
     /// By BGP, OSPF or IS-IS.
     Learnt,
     Other,
@@ -84,7 +89,8 @@ pub fn head(body: &[u8]) -> Option<Head> {
     let table = attribute(rest, libc::RTA_TABLE).and_then(word).unwrap_or(table.into());
     let metric = attribute(rest, libc::RTA_PRIORITY).and_then(word).unwrap_or(0);
     let origin = match (protocol, metric) {
-        (RTPROT_ZEBRA, DETOUR_METRIC) => Origin::Detour,
+        (DETOUR_PROTOCOL, DETOUR_METRIC) => Origin::Detour,
+        (OLD_DETOUR_PROTOCOL, DETOUR_METRIC) => Origin::OldDetour,
         _ if LEARNT.contains(&protocol) && kind == libc::RTN_UNICAST => Origin::Learnt,
         _ => Origin::Other,
     };
@@ -151,13 +157,13 @@ impl Paths {
 }
 
 /// The message for a detour by some of a route's ports. Without them, it names the one to delete.
-pub fn detour(to: Destination, by: Option<(&Paths, &[u32])>) -> Vec<u8> {
+pub fn detour(to: Destination, protocol: u8, by: Option<(&Paths, &[u32])>) -> Vec<u8> {
     let (family, address) = match to.address {
         IpAddr::V4(it) => (libc::AF_INET, it.octets().to_vec()),
         IpAddr::V6(it) => (libc::AF_INET6, it.octets().to_vec()),
     };
     let scope = if by.is_some() { libc::RT_SCOPE_UNIVERSE } else { libc::RT_SCOPE_NOWHERE };
-    let mut body = vec![family as u8, to.length, 0, 0, 0, RTPROT_ZEBRA, scope, libc::RTN_UNICAST];
+    let mut body = vec![family as u8, to.length, 0, 0, 0, protocol, scope, libc::RTN_UNICAST];
     body.extend([0; 4]);
     put(&mut body, libc::RTA_DST, &address);
     put(&mut body, libc::RTA_TABLE, &to.table.to_ne_bytes());
@@ -197,6 +203,6 @@ pub fn exercise(body: &[u8]) {
     let objects =
         Objects::from_iter(object_id(body).into_iter().chain(0..2).map(|id| (id, body.into())));
     if let Some((head, paths)) = head(body).zip(Paths::parse(body, &objects)) {
-        detour(head.destination, Some((&paths, &paths.ports)));
+        detour(head.destination, DETOUR_PROTOCOL, Some((&paths, &paths.ports)));
     }
 }

@@ -9,6 +9,7 @@ use std::io;
 use std::rc::Rc;
 
 pub use self::format::{DETOUR_METRIC, Destination, exercise};
+use self::format::{DETOUR_PROTOCOL, OLD_DETOUR_PROTOCOL};
 use self::format::{Head, OBJECT_HEADER_BYTES, Objects, Origin, Paths, ROUTE_HEADER_BYTES};
 pub use self::socket::Notices;
 
@@ -40,6 +41,8 @@ pub struct Table {
     routes: BTreeMap<Destination, Best>,
     /// The detours that the kernel has.
     detours: BTreeMap<Destination, Rc<Paths>>,
+    /// Those that an agent of c39960d5 has left.
+    inherited: Vec<Destination>,
     /// The route that each was copied from.
     copied: BTreeMap<Destination, Rc<Paths>>,
 }
@@ -67,11 +70,14 @@ impl Table {
             Some(shared)
         };
         let (mut routes, mut detours) = (BTreeMap::<_, Best>::new(), BTreeMap::new());
+        self.inherited.clear();
         socket::list(libc::RTM_GETROUTE, &[0; ROUTE_HEADER_BYTES], |body| {
             progress();
             let Some(Head { destination, metric, origin }) = format::head(body) else { return };
             if origin == Origin::Detour {
                 detours.insert(destination, share(body).unwrap_or_default());
+            } else if origin == Origin::OldDetour {
+                self.inherited.push(destination);
             } else if routes.get(&destination).is_none_or(|it| metric < it.metric) {
                 let paths = (origin == Origin::Learnt).then(|| share(body)).flatten();
                 routes.insert(destination, Best { metric, paths, is_missed: false });
@@ -114,8 +120,10 @@ impl Table {
             }
             copied.insert(*to, paths.clone());
         }
-        let additions =
-            changes.iter().inspect(|_| progress()).map(|&(to, by)| format::detour(to, Some(by)));
+        let additions = changes
+            .iter()
+            .inspect(|_| progress())
+            .map(|&(to, by)| format::detour(to, DETOUR_PROTOCOL, Some(by)));
         let (flags, mut refusal) = (libc::NLM_F_CREATE | libc::NLM_F_REPLACE, None);
         for (at, error) in socket::change(libc::RTM_NEWROUTE, flags, additions)? {
             copied.remove(&changes[at].0);
@@ -124,7 +132,10 @@ impl Table {
         let earlier = std::mem::replace(&mut self.copied, copied);
         let unlisted = earlier.keys().filter(|it| !self.detours.contains_key(it));
         let stale = self.detours.keys().chain(unlisted).filter(|it| !self.copied.contains_key(it));
-        let removals = stale.inspect(|_| progress()).map(|to| format::detour(*to, None));
+        let inherited = self.inherited.drain(..).map(|to| (to, OLD_DETOUR_PROTOCOL));
+        let stale = stale.map(|to| (*to, DETOUR_PROTOCOL)).chain(inherited);
+        let removals =
+            stale.inspect(|_| progress()).map(|(to, protocol)| format::detour(to, protocol, None));
         let mut errors =
             socket::change(libc::RTM_DELROUTE, 0, removals)?.into_iter().map(|it| it.1);
         errors.find(|it| it.raw_os_error() != Some(libc::ESRCH)).map_or(Ok(refusal), Err)

@@ -99,7 +99,7 @@ fn routes_of_every_form_get_detours_beside_odd_ones_and_then_need_no_change() {
             // The kernel adds routes of its own as addresses settle, so one quiet try will do.
             assert!((0..20).any(|_| table.set_detours(&wanted, || ()).is_ok() && !notices.take()));
         }
-        let copy = ip("route show 11.0.0.0/24 proto zebra");
+        let copy = ip("route show 11.0.0.0/24 proto redirect");
         for part in ["src 10.0.0.2", "mtu 1400", "via 10.1.0.1 dev e1 weight 3"] {
             assert!(copy.contains(part), "{copy}");
         }
@@ -116,7 +116,7 @@ fn a_detour_follows_its_routes_gateway_and_yields_to_a_route_that_was_not_learnt
         ip(&change);
         table.read(|| ()).unwrap();
         table.set_detours(&all_by(&table, &ports[..1]), || ()).unwrap();
-        ip("route show proto zebra")
+        ip("route show proto redirect")
     };
     for gateway in ["10.0.0.1", "10.0.0.7"] {
         let hops = format!("nexthop via {gateway} nexthop via 10.1.0.1");
@@ -171,4 +171,18 @@ fn no_damage_to_a_message_causes_a_panic() {
         }
         exercise(&body[..random.usize(..2 * body.len()).min(body.len())]);
     }
+}
+
+#[test]
+fn the_detours_that_an_agent_of_c39960d5_has_left_are_replaced_or_removed() {
+    let Some(ports) = three_ports() else { return };
+    for prefix in ["11.0.0.0/24", "11.0.1.0/24"] {
+        ip(&format!("route add {prefix} {BGP} nexthop via 10.0.0.1 nexthop via 10.1.0.1"));
+        ip(&format!("route add {prefix} proto zebra metric 19 via 10.1.0.1"));
+    }
+    let mut wanted = all_by(&read(), &ports[..1]);
+    wanted.pop_last();
+    assert!(read().set_detours(&wanted, || ()).unwrap().is_none());
+    assert_eq!((detours().len(), detours()), (1, wanted));
+    assert_eq!(ip("route show proto zebra"), "");
 }

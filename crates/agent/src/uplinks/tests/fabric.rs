@@ -158,6 +158,7 @@ impl Fabric {
             Link {
                 index,
                 is_testing: false,
+                is_mute: false,
                 loss_ppm: if cable.is_in { cable.loss_ppm } else { Some(1_000_000) },
                 neighbour: (!is_alone).then_some(self.far_end(router, index) as u32),
                 warnings: heard.cloned().unwrap_or_default(),

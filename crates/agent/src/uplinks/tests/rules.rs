@@ -5,7 +5,7 @@ use graywire_wire::{Direction, Key, LinkFault, Symptom};
 
 use super::fabric::{Fabric, prefix};
 use super::{DEAD, GRAY, settle};
-use crate::linux::routes::Route;
+use crate::linux::routes::{Destination, Route};
 use crate::message::MAX_BYTES;
 use crate::uplinks::choice::{Link, choose};
 use crate::uplinks::warnings::Harm;
@@ -77,7 +77,7 @@ fn a_neighbour_comes_to_know_exactly_the_warnings_whichever_pages_were_lost() {
             }
         }
         if random.bool() {
-            (0..=told.pages()).for_each(|_| heard.hear(told.page(&mut next)));
+            (0..=harms.len().div_ceil(32).max(1)).for_each(|_| heard.hear(told.page(&mut next)));
             for to in (0..600).map(|it| prefix(10, it, 24)) {
                 assert_eq!(heard.harm(key(to)), harms.get(&to).copied().unwrap_or(Harm::NONE));
             }
@@ -148,4 +148,60 @@ fn a_leaf_that_is_gray_on_most_uplinks_is_still_reached_by_half_of_them() {
     [1, 3, 5].into_iter().for_each(|it| fabric.cables[it].loss_ppm = GRAY);
     settle(&mut fabric);
     assert_eq!(fabric.next_hops(0, prefix(10, 1, 24)).len(), 2);
+}
+
+#[test]
+fn changed_warnings_go_first_and_take_no_more_pages_than_they_must() {
+    let mut random = Rng::with_seed(4);
+    let mut harms = std::collections::BTreeMap::new();
+    let (mut sent, mut heard) = (Warnings::default(), Warnings::default());
+    for _ in 0..100 {
+        let changes = random.choice([1, 2, 40, 2000]).unwrap();
+        for _ in 0..changes {
+            let to = prefix(10, random.usize(..3000), 24);
+            match random.u8(..3) {
+                0 => harms.remove(&to),
+                harm => harms.insert(to, Harm(harm)),
+            };
+        }
+        harms.retain(|_, _| changes < 2000 || sent.is_empty());
+        let (now, mut pages) = (Warnings::new(harms.clone()), 0);
+        while let Some(mut first) = now.news_for(&mut sent) {
+            heard.hear(now.page(&mut first));
+            pages += 1;
+            assert!(pages <= changes.min(harms.len() / 32 + 1));
+        }
+        assert_eq!(heard, now);
+    }
+}
+
+/// The ports that a route keeps of all the `links`, and what it warns of.
+fn outcome(links: &[Link], destination: Destination) -> (Vec<u32>, Harm) {
+    let ports = Vec::from_iter(links.iter().map(|it| it.index));
+    let choice = choose(links, [Route { destination, ports: &ports }].into_iter());
+    let kept = choice.detours.get(&destination).map_or(ports, |it| it.to_vec());
+    (kept, choice.warnings.harm(key(destination)))
+}
+
+fn link(index: u32, loss_ppm: Option<u32>) -> Link {
+    Link { index, loss_ppm, ..Link::default() }
+}
+
+#[test]
+fn a_gray_way_is_not_given_up_for_one_on_which_an_agent_has_fallen_silent() {
+    let (to, mute) = (prefix(10, 0, 24), Link { is_mute: true, ..link(1, None) });
+    assert_eq!(outcome(std::slice::from_ref(&mute), to), (vec![1], Harm::UNKNOWN));
+    let warned = Link { warnings: Warnings::new([(to, Harm::UNKNOWN)]), ..link(1, None) };
+    for unknown in [mute, warned] {
+        assert_eq!(outcome(&[link(0, GRAY), unknown.clone()], to), (vec![0, 1], Harm::of(GRAY)));
+        assert_eq!(outcome(&[link(0, None), unknown.clone()], to), (vec![0, 1], Harm::NONE));
+        assert_eq!(outcome(&[link(0, DEAD), unknown.clone()], to), (vec![1], Harm::UNKNOWN));
+        assert_eq!(outcome(&[link(0, GRAY), unknown, link(2, None)], to).0, [1, 2]);
+    }
+}
+
+#[test]
+fn a_default_route_gives_up_only_its_dead_ways() {
+    assert_eq!(outcome(&[link(0, GRAY), link(1, None), link(2, DEAD)], prefix(0, 0, 0)).0, [0, 1]);
+    assert_eq!(outcome(&[link(0, GRAY), link(1, None)], prefix(0, 0, 0)).0, [0, 1]);
 }
