@@ -10,7 +10,7 @@ Each guess had a fabric that made it wrong, and even a right one cost the 1.4 s 
 | Option | Built | Outcome |
 |---|---|---|
 | Go on hiding. Let one end choose, list the neighbour's own addresses, ask it by a digest what it still reaches, and break ties at random | No | Each case is mended, but a pulled cable still parts two leaves for BGP's 1 to 2 s. Two tables also differ for good reasons, such as filters and shared AS numbers, so the digest needs guesses of its own |
-| Make `--uplinks report` the default | No | It is safe, and leaves every gray uplink in use |
+| Make `--uplinks report` the default | [Later](#why-the-default-went-back-to-report) | It is safe, and leaves every gray uplink in use |
 | **Hide nothing. Let detours and warnings, which had only bridged FRR's 127 ms, last as long as the fault** | Yes | Chosen |
 
 A detour keeps some of its route's next hops, and at least one. The daemons' next hops lead to the destination whichever is taken, so any such choice does too. That holds in every state, and so needs no recall, tie-break or memory.
@@ -50,3 +50,18 @@ A gray link is better than none, so that was taken out too, and agents now hide 
 - With no agent on the spines, only the leaf's own traffic leaves the link.
 - A detour hides a change of its route until the agent has read the routes again, and for up to 2 s if the agent is paused. If the agent and its shell are both killed, it stays until an agent starts. That was so before, but detours lasted a tenth of a second.
 - While a detour stands, a shell is started each second. While a warning stands, each query is up to 330 bytes longer.
+
+## Why the default went back to `report`
+
+The argument above has a wrong step: "the daemons' next hops lead to the destination whichever is taken". A second tester showed three ways in which they do not. The model had none of them, since its daemons knew of every fault and announced exact prefixes.
+
+| Case, with one gray uplink left | Silence at first | Now, with `withdraw` |
+|---|---|---|
+| [Zebra restarts gracefully](bugs/FB3-a-restarted-zebra-takes-a-detour-for-the-best-route.md), and a cable is pulled | 33 s | 0.1 s |
+| [The other way dies with its carrier up](bugs/FB1-a-spine-that-dies-beside-a-gray-uplink-parts-two-leaves.md) | 8 s | 1 s; BGP's hold time if no agent was there |
+| [A cable is pulled behind a default route](bugs/FB8-behind-a-default-route-a-pulled-cable-parts-for-good.md) | For good | None; still for good behind an aggregate |
+
+Routing alone keeps some flows alive in all three, so the rule does not hold, and `withdraw` must be asked for. The price is that by default every gray uplink stays in use.
+
+Any choice of fewer ways is silent for as long as it takes to notice that those have died, so the rule can hold only up to that time.
+To get there, a gray way should go only where the kept neighbour *vouches* for the whole prefix, and keeps doing so. That needs a new message, and agents on all spines. It was not built.

@@ -44,7 +44,9 @@ class Pair(Fabric):
 
     def detours(self, leaf):
         """The ports of each of the agent's own routes."""
-        routes = json.loads(self.nodes[leaf].run("ip", "-json", "route", "show", "proto", "redirect"))
+        routes = json.loads(
+            self.nodes[leaf].run("ip", "-json", "route", "show", "proto", "redirect")
+        )
         return {it["dst"]: {hop["dev"] for hop in it.get("nexthops", [it])} for it in routes}
 
     def pause_routing(self):

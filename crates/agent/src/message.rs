@@ -67,6 +67,8 @@ pub struct Query {
     pub reserved: (bool, Option<[u32; 32]>),
     /// Some of the destinations that its router reaches only by faulty links, if there are any.
     pub warnings: Option<Page>,
+    /// Whether the loss in `fault` has ended, so that the link only serves its hold-down.
+    pub has_mended: bool,
 }
 
 /// The answer to a [`Query`].
@@ -204,7 +206,7 @@ impl Message {
         let body = rest.get(..u16::from_le_bytes(*length).into())?;
         let is_authentic = u64::from_le_bytes(*tag) == key.tag(PURPOSE, &[body]);
         // The last fields, if the sender does not know of them, are zero.
-        is_authentic.then(|| postcard::from_bytes(&[body, &[0; 3]].concat()).ok())?
+        is_authentic.then(|| postcard::from_bytes(&[body, &[0; 4]].concat()).ok())?
     }
 }
 

@@ -18,7 +18,7 @@ impl Daemon {
         uplinks.update(self.ports.iter().map(|it| Link {
             index: it.interface.index,
             is_testing: it.interface.is_testing,
-            loss_ppm: it.told.map(|(fault, _)| fault.loss_ppm),
+            loss_ppm: it.present_loss_ppm(),
             neighbour: it.port.neighbour().map(|it| it.agent),
             warnings: it.handles.warnings.clone(),
             is_mute: it.trial.has_far_agent && it.port.neighbour().is_none(),

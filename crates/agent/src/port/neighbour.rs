@@ -16,6 +16,7 @@ pub struct Neighbour {
     /// Its verdict, turned to this end's point of view. The hold-down is in seconds.
     pub finding: Option<Finding>,
     pub hold_s: u8,
+    pub has_mended: bool,
     pub overruns: u8,
     pub mtu: u16,
     pub unheard_ticks: u8,
@@ -34,6 +35,7 @@ impl Neighbour {
             sequence: response.sequence,
             finding: None,
             hold_s: 0,
+            has_mended: false,
             overruns: 0,
             mtu: response.mtu,
             unheard_ticks: 0,
@@ -54,6 +56,7 @@ impl Neighbour {
             direction: it.direction.reversed(),
             loss_ppm: it.loss_ppm.min(ALL_PPM),
         });
+        self.has_mended = query.has_mended;
         self.hold_s = query.fault.map_or(0, |it| (it.hold_ms / 1000).min(255) as u8);
     }
 }

@@ -317,6 +317,25 @@ fn a_reseated_cable_counts_as_nearly_sound_in_its_hold_down_even_if_it_bounces()
 }
 
 #[test]
+fn routing_takes_a_gray_link_for_nearly_sound_only_while_it_is_clean_in_its_hold_down() {
+    for seed in 0..10 {
+        let mut link = settled(seed, true, 0);
+        let losses = |link: &Link| [0, 1].map(|end| link.ends[end].port.present_loss_ppm());
+        for _ in 0..3 {
+            link.until(5000, |it| losses(it) == [None; 2]).unwrap();
+            link.ends[0].nic.loss = [0.005, 0.1][seed as usize % 2];
+            link.until(500, both_know).unwrap();
+            assert_eq!(link.until(3000, |it| losses(it).iter().any(|it| *it <= Some(100))), None);
+            link.ends[0].nic.loss = 0.0;
+        }
+        link.until(1200, |it| losses(it) == [Some(100); 2]).unwrap();
+        assert!(link.verdict(1).unwrap().0.loss_ppm > 100);
+        link.ends[0].nic.loss = 0.02;
+        link.until(500, |it| losses(it).iter().all(|it| *it > Some(100))).unwrap();
+    }
+}
+
+#[test]
 fn the_neighbour_is_told_the_worse_of_a_submission_and_an_ends_own_verdict() {
     let mut link = settled(22, true, 0);
     let lossy = Finding { symptom: Symptom::Lossy, direction: Direction::Up, loss_ppm: 300_000 };

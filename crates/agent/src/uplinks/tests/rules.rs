@@ -103,6 +103,7 @@ fn longest_query() -> Query {
         wants_card: true,
         reserved: (false, None),
         warnings: warnings.page(&mut (1 << 63)),
+        has_mended: true,
     }
 }
 
@@ -127,7 +128,7 @@ fn agents_of_7b8df9d9_and_c39960d5_understand_its_queries_and_it_theirs() {
     for (body, reserved) in bodies.into_iter().flatten().zip([(false, None), reserved]) {
         let (length, tag) = (body.len() as u16, key.tag("agent message", &[&body]));
         let packet = [&[2][..], &length.to_le_bytes(), &tag.to_le_bytes(), &body].concat();
-        let expected = Query { reserved, warnings: None, ..query };
+        let expected = Query { reserved, warnings: None, has_mended: false, ..query };
         assert_eq!(Message::open(&packet, key), Some(Message::Query(expected)));
     }
 }
