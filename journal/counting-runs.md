@@ -45,9 +45,21 @@ A script that starts all the ranks for each trial keeps them in step itself, so 
 two counts of one task for that. A launch's first processes are remembered by one of their counts, and BR10's third trial met its own second's, and was
 summed again. The exception now holds only where a wrapper may have several ranks.
 
+The second version took ranks for fresh unless the direct parent had run an earlier run, and ended a line at the first process that was no shell. Both were guesses
+about the shape of a script. [FA6](bugs/FA6-a-wrappers-runs-go-uncounted-under-timeout.md) and [FA5](bugs/FA5-one-failed-start-ends-a-sweep-whose-ranks-start-afresh.md)
+broke them, one each way. The rule now says what "afresh" means: both ranks have seen the same last run at their store, and their nearest ancestor that is older
+than it is the same process.
+
+| Also weighed, and not built | Why not |
+|---|---|
+| Every ancestor is a wrapper | A refusal is final for its wrapper. One lost run would bar a port until a notebook's server or a cluster's daemon was started again |
+| A process that is its own task gives no count | It may be the first trial of a loop that is not seen, and is then summed with the others' second. And `ssh` puts a shell above it anyway |
+| Any lasting ancestor below the task is the rank's own loop | It refuses a script that starts all the ranks, if another script has started that one |
+
 ## The cost
 
 - `python a.py || python a.py`, with no name, is refused if the first run ended on one rank before it joined. Gloo runs that. So is a wrapper that runs the
   very same command once more on one rank. Both need a `GRAYWIRE_ATTEMPT`, since each is also a sweep that has lost a trial.
+- So is such a retry if one script has started all the ranks, and only one of them again.
 - Different programs that share one `GRAYWIRE_ATTEMPT` are no longer kept apart.
 - A wrapped run appends three lines to a file, and reads it twice. Calls are not affected.

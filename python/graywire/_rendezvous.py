@@ -152,9 +152,10 @@ class Rendezvous:
             timed = Records(store, None, "")
             with timed.within(timeout.total_seconds()):
                 place = place_of(store, timed.ask)
-                self.venue = ascii([place, scope.name, rank, size, names, attempt])
+                meeting = ascii([place, scope.name, size, names, attempt])
+                self.venue = f"{meeting} {rank}"
                 given = is_named, bool(attempt or env.get("GRAYWIRE_ATTEMPT"))
-                store = self._look_around(store, scope, self.venue, given, timed.ask)
+                store = self._look_around(store, scope, meeting, given, timed.ask)
         self._takes_replacements = self._round.is_steady if is_restarted else bool(launch)
         # A writer can neither relay records from another store, nor choose the name of its job.
         port, names = self._server.port if self._server else None, [*names, self._round.name]
@@ -244,13 +245,13 @@ class Rendezvous:
         return word
 
     def _look_around(
-        self, store: dist.Store, scope: Scope, venue: str, names: tuple[bool, bool], ask: Ask
+        self, store: dist.Store, scope: Scope, meeting: str, names: tuple[bool, bool], ask: Ask
     ) -> dist.Store:
         """Finds this process's card and its torchrun's round. Returns the store at which to meet."""
         env, given = self._env, self._server
         found_origin = _native.origin(readable(env), self._size)
         origin, script, is_wrapped, task = found_origin or ("", "", False, 0)
-        turn = _native.turn(venue, origin, self._rank, names)
+        turn = _native.turn(self.venue or "", origin, self._rank, names, meeting)
         self._card = Card(origin, turn, "", script, env.get("ROLE_NAME", ""), is_wrapped)
         if not is_torchruns(env):
             return store

@@ -206,24 +206,27 @@ def test_nor_when_the_refused_workers_have_been_started_again(site):
     assert all("two runs" in it for it in site.hear("0-0", "0-1", "1-0", "1-1"))
 
 
-def test_a_static_node_may_be_started_again_from_another_login(site):
+@pytest.mark.parametrize("seed", [0, 1], ids=["the same arguments", "others"])
+def test_a_static_node_may_be_started_again_from_another_login(site, seed):
+    """It has no name, so it is compared. It may come late once the others have begun again."""
     site.program(
         "script.py",
         """
-        is_lost = RANK and not was_said("began-1")
-        say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
-        sys.exit(1) if is_lost else job("sum", 1)
+        if not was_said(f"began-{RANK}"):
+            say(f"began-{RANK}"), wait(f"began-{1 - RANK}"), sys.exit(1)
+        say(f"again-{RANK}"), time.sleep(0.05), job("sum", 1)
         """,
     )
 
-    def agent(node, login):
+    def agent(node, login, seed=0):
         place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
         session = f"192.0.2.9 {50000 + login} 192.0.2.{1 + node} 22"
-        variables = dict(SSH_CONNECTION=session, GRAYWIRE_ATTEMPT="one")
-        return site.spawn(*site.torchrun, *place, "script.py", **variables)
+        words = [f"--max-restarts={1 - node}", "script.py", f"seed={seed}"]
+        return site.spawn(*site.torchrun, *place, *words, SSH_CONNECTION=session)
 
-    agent(0, 0), agent(1, 1).wait(PATIENCE_S), agent(1, 2)
-    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+    agent(0, 0), agent(1, 1).wait(PATIENCE_S), site.hear("again-0"), agent(1, 2, seed)
+    for said in site.hear("sum-0", "sum-1"):
+        assert "came late" in said if seed else said == "2", said
 
 
 @pytest.mark.parametrize("error", [-3600, 0, 3600])

@@ -110,7 +110,8 @@ pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
 }
 
 /// Begins a start at the `place`, and gives its turn as text. The `origin` may be empty.
-/// The `names` say whether the user has given a launch, and an attempt.
+/// The `names` say whether the user has given a launch, and an attempt. The `meeting` is the place
+/// less the rank.
 #[pyfunction]
 pub fn turn(
     py: Python<'_>,
@@ -118,13 +119,16 @@ pub fn turn(
     origin: &str,
     rank: Rank,
     names: (bool, bool),
+    meeting: &str,
 ) -> PyResult<String> {
     let (origin, (has_launch, has_attempt)) = (read::<Origin>(origin).ok(), names);
     let venue = Venue::named(place).for_caller(Some(caller(py)?), origin.as_ref());
     let venue = match origin {
-        Some(it) if it.is_one_of_several => venue.within(it.wrapper.counting(place), it.is_named),
+        Some(it) if it.is_one_of_several => {
+            venue.within(it.wrapper.counting(meeting, rank), it.is_named)
+        }
         Some(_) => venue,
-        None => venue.within(Wrapper::by_hand(rank).counting(place), has_launch),
+        None => venue.within(Wrapper::by_hand(rank).counting(meeting, rank), has_launch),
     };
     let turn = venue.with_attempt(has_attempt).turn();
     turn.runs.map_or(Ok(()), |it| it.check()).map_err(raise)?;

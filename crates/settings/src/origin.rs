@@ -39,6 +39,14 @@ pub fn set_command(command: Command) {
     *COMMAND.lock().unwrap_or_else(PoisonError::into_inner) = Some(command);
 }
 
+impl Wrapper {
+    /// That of this process's script as this `rank`, if it has no launcher.
+    pub fn by_hand(rank: u32) -> Self {
+        let command = COMMAND.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        Self::around(command.unwrap_or_default().words.first().map(String::as_str), rank)
+    }
+}
+
 /// What an interpreter knows of a call that starts a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {

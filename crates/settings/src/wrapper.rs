@@ -6,7 +6,7 @@
 //! refused for their counts, nothing shows how to bring them together, and the wrapper begins no
 //! unnamed job again. See `journal/counting-runs.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, PoisonError};
 
 use graywire_os::Error;
@@ -31,8 +31,8 @@ pub struct Wrapper {
     parent: u32,
     /// Stands for what is counted.
     topic: u32,
-    /// Whether it may start other ranks too.
-    is_shared: bool,
+    /// This process's rank, if it may start other ranks too.
+    rank: Option<u32>,
 }
 
 /// The runs that a wrapper had made before this one.
@@ -43,7 +43,8 @@ pub struct Runs {
     /// Whether one has ended without its job. Otherwise each was in step with the other ranks',
     /// and the counts differ only where runs go side by side.
     pub has_gap: bool,
-    /// Stands for the outermost process, if that may start all the ranks afresh for each trial.
+    /// Stands for the last run of any of the wrapper's ranks, and for the nearest process that has
+    /// lasted since then. Ranks that have the same were started afresh, by one script.
     driver: Option<u64>,
     is_refused: bool,
 }
@@ -55,8 +56,8 @@ enum Stage {
     Refused,
 }
 
-/// A run's id and birth, its parent, when it wrote this, and how far it had come.
-type Note = ((u32, u64), u32, u64, Stage);
+/// A run's id and birth, its rank, when it wrote this, and how far it had come.
+type Note = ((u32, u64), Option<u32>, u64, Stage);
 
 impl Wrapper {
     /// That of the first of a task's `line`, whose runs of these `words` it counts.
@@ -67,28 +68,35 @@ impl Wrapper {
             |it: &&Ancestor| command_line(it.pid).ends_with(own.get(1..).unwrap_or(&own));
         let task = line[line.len() - 1].pid;
         let parent = line.iter().find(|it| !is_given(it)).map_or(task, |it| it.pid);
-        Self { task, parent, topic: topic(&words.join("\0")), is_shared: false }
+        Self { task, parent, topic: topic(&words.join("\0")), rank: None }
     }
 
-    /// With no launcher, it is the scripts' shells above this process, and whatever has its `rank`.
-    pub fn by_hand(rank: u32) -> Self {
-        let runs_script = |pid| {
-            let words = command_line(pid);
-            words.first().is_some_and(|it| it.ends_with("sh") && !it.ends_with("ssh"))
-                && words[1..].iter().any(|it| !it.starts_with('-'))
-        };
-        let is_inside = |it: &Ancestor| {
-            it.environment.get("RANK") == Some(&rank.to_string()) || runs_script(it.pid)
+    /// With no launcher, it is the scripts' shells above this process, whatever has its `rank`, and
+    /// whatever names a script below it, as `timeout` does, or a rank that has started this one.
+    pub(crate) fn around(script: Option<&str>, rank: u32) -> Self {
+        let mut scripts = BTreeSet::from_iter(script.map(file_name));
+        let mut is_inside = |it: &Ancestor| {
+            let words = command_line(it.pid);
+            let script = words.iter().skip(1).find(|it| !it.starts_with('-'));
+            let is_shell =
+                words.first().is_some_and(|it| it.ends_with("sh") && !it.ends_with("ssh"));
+            let mut named = words.iter().flat_map(|it| it.split_whitespace().chain([it.as_str()]));
+            let names_script = named.any(|it| scripts.contains(&file_name(it)));
+            scripts.extend(script.filter(|_| is_shell).map(|it| file_name(it)));
+            is_shell && script.is_some()
+                || names_script
+                || it.environment.get("RANK") == Some(&rank.to_string())
         };
         let mut all = ancestors();
         let mut line = vec![all.next().unwrap_or_default()];
-        line.extend(all.take_while(is_inside));
+        line.extend(all.take_while(|it| is_inside(it)));
         Self::of(&line, &[])
     }
 
-    /// The same, if it may start several ranks with any commands. It counts the runs that come to one `place`.
-    pub fn counting(self, place: &str) -> Self {
-        Self { topic: topic(place), is_shared: true, ..self }
+    /// The same, if it may start several ranks with any commands. It counts the runs that come to
+    /// one `place` as this `rank`.
+    pub fn counting(self, place: &str, rank: u32) -> Self {
+        Self { topic: topic(place), rank: Some(rank), ..self }
     }
 
     /// Stands for the process that runs this one, and that runs the next only when this has ended.
@@ -107,18 +115,30 @@ impl Wrapper {
         let birth = field(pid, START_TICKS).filter(|_| pid != self.task).unwrap_or(u64::MAX);
         let lines = notes::read(self.task, self.topic).unwrap_or_default();
         let all = Vec::from_iter(lines.iter().filter_map(|it| serde_json::from_str(it).ok()));
-        self.runs(&all, birth, has_ended)
+        self.runs(&all, birth, has_ended, |since| {
+            let is_older = |pid| field(pid, START_TICKS).is_some_and(|it| it < since);
+            let mut line = ancestors().map(|it| it.pid);
+            notes::mark(line.find(|&it| it == self.task || is_older(it)).unwrap_or(pid))
+        })
     }
 
-    fn runs(self, notes: &[Note], birth: u64, has_ended: impl Fn((u32, u64)) -> bool) -> Runs {
-        let mut latest = BTreeMap::from_iter(notes.iter().map(|it| (it.0, *it)));
-        latest.retain(|&run, &mut (_, _, written, _)| written <= birth && has_ended(run));
-        let is_own_loop = self.parent != self.task && latest.values().any(|it| it.1 == self.parent);
+    /// `lasting` stands for the nearest process of the line that was born before a given time.
+    fn runs(
+        self,
+        notes: &[Note],
+        birth: u64,
+        has_ended: impl Fn((u32, u64)) -> bool,
+        lasting: impl Fn(u64) -> u64,
+    ) -> Runs {
+        let mut latest = BTreeMap::from_iter(notes.iter().map(|it| ((it.0, it.1), *it)));
+        latest.retain(|_, &mut (run, _, written, _)| written <= birth && has_ended(run));
+        let last = latest.values().map(|it| it.2).max().filter(|_| self.rank.is_some());
+        latest.retain(|_, it| it.1 == self.rank);
         Runs {
             count: latest.len() as u32,
             has_gap: latest.values().any(|it| it.3 != Stage::Joined),
-            driver: (self.is_shared && !is_own_loop).then(|| notes::mark(self.task)),
-            is_refused: notes.iter().any(|it| it.3 == Stage::Refused),
+            driver: last.map(|it| digest(format!("{it} {}", lasting(it)).as_bytes())),
+            is_refused: notes.iter().any(|it| it.1 == self.rank && it.3 == Stage::Refused),
         }
     }
 
@@ -127,7 +147,7 @@ impl Wrapper {
         let pid = std::process::id();
         if pid != self.task {
             let run = (pid, field(pid, START_TICKS).unwrap_or(0));
-            let note: Note = (run, self.parent, ticks_since_boot(), stage);
+            let note: Note = (run, self.rank, ticks_since_boot(), stage);
             let _ =
                 notes::add(self.task, self.topic, &Vec::from_iter(serde_json::to_string(&note)));
         }
@@ -176,6 +196,10 @@ impl Runs {
             )
         })
     }
+}
+
+fn file_name(word: &str) -> String {
+    word.rsplit('/').find(|it| !it.is_empty()).unwrap_or(word).into()
 }
 
 fn topic(text: &str) -> u32 {

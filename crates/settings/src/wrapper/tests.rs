@@ -15,7 +15,7 @@ impl Loop {
     }
 
     fn runs(&self) -> Runs {
-        self.wrapper.runs(&self.notes, u64::MAX, |_| true)
+        self.wrapper.runs(&self.notes, u64::MAX, |_| true, |_| self.wrapper.task.into())
     }
 
     fn trial(&self) -> usize {
@@ -25,7 +25,7 @@ impl Loop {
     /// Every run has the same process id.
     fn end_run(&mut self, stage: Stage) {
         let birth = self.notes.len() as u64;
-        self.notes.push(((7, birth), self.wrapper.parent, birth, stage));
+        self.notes.push(((7, birth), self.wrapper.rank, birth, stage));
     }
 }
 
@@ -60,20 +60,28 @@ fn ranks_meet_only_in_one_trial_however_their_runs_end() {
 
 #[test]
 fn a_run_that_was_beside_this_one_is_not_before_it() {
-    let (wrapper, note) = (Wrapper::default(), ((7, 10), 0, 50, Stage::Starting));
-    let count = |birth, has_ended| wrapper.runs(&[note], birth, |_| has_ended).count;
+    let (wrapper, note) = (Wrapper::default(), ((7, 10), None, 50, Stage::Starting));
+    let count = |birth, has_ended| wrapper.runs(&[note], birth, |_| has_ended, |_| 0).count;
     assert_eq!([count(50, true), count(11, true), count(50, false)], [1, 0, 0]);
 }
 
 #[test]
 fn a_script_that_starts_all_the_ranks_for_each_trial_keeps_them_in_step_itself() {
-    let after = |runs, parent, is_shared| {
-        let mut it =
-            Loop { wrapper: Wrapper { task: 0, parent, topic: 0, is_shared }, notes: Vec::new() };
-        (0..runs).for_each(|_| it.end_run(Stage::Starting));
-        it.runs()
+    // Each rank's line has the births of its processes, which also stand for them.
+    let fit = |is_shared: bool, lines: [&[u64]; 2]| {
+        let notes = [5, 50].map(|at| ((7, at), is_shared.then_some(1), at, Stage::Starting));
+        let [zero, one] = [0, 1].map(|rank| {
+            let wrapper = Wrapper { rank: is_shared.then_some(rank), ..Wrapper::default() };
+            let line = lines[rank as usize];
+            let lasting = |since| *line.iter().find(|&&it| it < since).unwrap();
+            wrapper.runs(&notes, line[0], |_| true, lasting)
+        });
+        zero.fits(one)
     };
-    assert!(after(1, 0, true).fits(after(0, 0, true)));
-    assert!(!after(1, 5, true).fits(after(0, 6, true)), "each rank has a loop of its own");
-    assert!(!after(1, 0, false).fits(after(0, 0, false)), "that is its own earlier run");
+    assert!(fit(true, [&[60, 1], &[61, 1]]));
+    assert!(fit(true, [&[60, 2, 1], &[70, 60, 2, 1]]), "one rank has started the other");
+    assert!(!fit(true, [&[60, 2, 1], &[62, 61, 3, 1]]), "each rank has a loop of its own");
+    assert!(!fit(true, [&[60, 2, 1], &[61, 1]]), "one has");
+    assert!(!fit(true, [&[40, 1], &[61, 1]]), "one was there before the other's last run");
+    assert!(!fit(false, [&[40, 1], &[61, 1]]), "that is its own earlier run");
 }
