@@ -54,6 +54,7 @@ def test_a_gray_uplink_serves_again_when_the_other_way_falls_silent(stack, link)
         node.ip("link set m0 down")
     pair.wire.set_loss([f"u_{link}", f"d_{link}"], Loss(1))
     wait_for("both leaves use it", lambda: all("swu0" in it for it in pair.hops()))
+    assert not happens(lambda: not all("swu0" in it for it in pair.hops()), 2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="FB1")
