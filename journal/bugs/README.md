@@ -7,6 +7,14 @@ how it was fixed, which test shows it and what the fix cost.
 
 ## Open
 
+- [BR2: A lost master blinds an exporter that has `--store`](BR2-a-lost-master-blinds-an-exporter-that-has-its-store.md).
+- [BR3: An exit beside the exporter hides the job](BR3-an-exit-beside-the-exporter-hides-the-job.md).
+- [BR4: A full etcd holds up a replacement, and nothing says so](BR4-a-full-etcd-holds-up-a-replacement-unsaid.md).
+- [BR5: Logins to etcd multiply until a start fails](BR5-logins-to-etcd-multiply-until-a-start-fails.md).
+- [BR6: After a shrink, `status` blames healthy links](BR6-after-a-shrink-status-blames-healthy-links.md).
+- [BR7: Drains pass for a flapping link](BR7-drains-pass-for-a-flapping-link.md).
+- [BR8: Calls of varying sizes hide a straggler](BR8-calls-of-varying-sizes-hide-a-straggler.md).
+- [BR13: A lost gNMI path leaves a switch's errors unread](BR13-a-lost-path-leaves-a-switchs-errors-unread.md).
 - [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. A later stall of `groups-etcd` was put down to [CE3](CE3-a-damaged-entry-stops-a-client-for-good.md), which is mended, and may have been this one too.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
 - [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
@@ -21,20 +29,46 @@ how it was fixed, which test shows it and what the fix cost.
 - [CK5: A healthy rank is fenced while it waits for a replacement](CK5-a-healthy-rank-is-fenced-while-it-waits-for-a-replacement.md). Open. No sum or outcome was wrong, and the job went on.
 - [CK6: Calls stall for seconds on a crowded machine](CK6-calls-stall-for-seconds-on-a-crowded-machine.md). Open. It was seen in one run. No sum or outcome was wrong, and the job went on.
 - [CK7: Agents were late for a steady loss in one run](CK7-agents-were-late-in-one-run.md). Open. It may be only the busy cores.
-- [CK10: One of the plugin's streams fails beside a link that drops large frames](CK10-a-plugin-stream-fails-beside-a-loss-of-large-frames.md). Open. The cause was not traced.
 - [CK12: The outside check of whole steps reports what no promise forbids](CK12-the-check-of-whole-steps-accuses-wrongly.md). Open. The check was not changed, so it can fail again in these ways.
 - [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
 - [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
 - [DM1: On a crowded machine the demo calls its times no evidence, and still fails](DM1-the-demo-fails-on-a-crowded-machine.md).
+- [DP4 = HR8: An all-to-all of another size names a sound rank](DP4-an-all-to-all-of-another-size-names-a-sound-rank.md).
+- [FB9: After a cable bounces, a gray uplink is never left](FB9-after-a-cable-bounces-a-gray-uplink-is-never-left.md).
+- [FC9: `ordered` sums end a DDP with `static_graph` at its first fault](FC9-ordered-sums-end-a-static-graph.md).
+- [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
+- [GL1: A cable that is out at the start slows the job for good](GL1-a-cable-that-is-out-at-the-start-slows-the-job-for-good.md).
+- [GL2: A leaf that is off at the start hides a deaf link](GL2-a-leaf-that-is-off-at-the-start-hides-a-dead-link.md).
+- [GL3: A NIC that is listed by its address never returns](GL3-a-nic-that-is-listed-by-its-address-never-returns.md).
+- [GL4: A NIC that was missing at the start sends by its neighbour](GL4-a-nic-that-was-missing-sends-by-its-neighbour.md).
+- [GL5: A dead NIC's default MTU bars every replacement](GL5-a-dead-nics-default-mtu-bars-a-replacement.md).
+- [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
 - [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
+- [LM1: A large job's roster outgrows the store's entry](LM1-the-roster-outgrows-the-stores-entry.md).
+- [LM2: A failure costs the square of the subgroups that have a call open](LM2-a-failure-costs-the-square-of-the-busy-groups.md).
+- [LM4: Subgroups use up a rank's descriptors](LM4-subgroups-use-up-the-descriptors.md).
+- [LM5: Ranks that finish leave a slow one fenced](LM5-ranks-that-finish-fence-a-slow-one.md).
+- [LM6: Checks of paths keep a shared queue full, with the detector off](LM6-checks-of-paths-keep-a-shared-queue-full.md).
+- [NA4: No Python replacement enters a job that has shrunk by nobody](NA4-no-replacement-enters-a-job-that-shrank-by-nobody.md).
+- [NA5: No Python replacement enters a subgroup that has shrunk](NA5-no-replacement-enters-a-shrunk-subgroup.md).
+- [NA10: A refilled store keeps a replacement out of its subgroup](NA10-a-refilled-store-keeps-a-replacement-out-of-a-subgroup.md).
+- [NA11: After `shrink_group`, an error's rank is a healthy process's number](NA11-after-shrink-group-an-error-names-a-healthy-rank.md).
+- [NO4: The recipe for Slurm stalls once its first node is lost](NO4-the-slurm-recipe-stalls-when-its-first-node-is-lost.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
 - [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
+- [OP5: The drain of a host ends a launcher that forwards `SIGUSR1`](OP5-drain-of-a-host-kills-it-with-no-spare.md).
+- [OP9: Under NCCL's plugin, `status` and `drain` take the wrong cable](OP9-under-nccl-status-and-drain-take-the-wrong-cable.md).
+- [OP12: A NaN in every step is said to have passed](OP12-a-nan-in-every-step-is-said-to-have-passed.md).
+- [PL3: Under the plugin, a NIC with no address shifts the rails](PL3-a-nic-with-no-address-shifts-the-rails.md).
+- [PL4: `status` and `drain` mix up two NCCL jobs' NICs](PL4-status-and-drain-mix-up-two-jobs-nics.md).
+- [PL7: The plugin calls a slow NIC dead](PL7-a-slow-nic-is-called-dead.md).
+- [PL9: `qualify` passes though the plugin has blamed a second link](PL9-qualify-ignores-a-second-link.md).
 - [PV1: On Python 3.13, `train` refuses steps that reach a bounded `lru_cache`](PV1-train-refuses-a-cache-on-python-3-13.md).
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
@@ -45,6 +79,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
 - [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md). Open. Its fix caused wrong bits, and was undone.
 - [TR12: The manual's retry cannot replace rank 0](TR12-the-manuals-retry-cannot-replace-rank-0.md).
+- [UR8: Two recipes cannot start the manual's PyTorch scripts](UR8-the-recipe-by-hand-cannot-start-the-manuals-script.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
 - [VF4: A crash inside `with` passes for an orderly end](VF4-a-crash-inside-with-passes-for-a-close.md).
@@ -53,6 +88,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
 - [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md). Open, on Python 3.10 and 3.11. It does not show on 3.13, whose exceptions carry their tracebacks at all times, as do those of 3.12.
+- [XS6: On Python 3.14, `train` takes cached annotations for state](XS6-python-3-14s-annotations-are-taken-for-state.md).
 - [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
@@ -70,12 +106,19 @@ how it was fixed, which test shows it and what the fix cost.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process or one that has a `GRAYWIRE_ATTEMPT`. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+- [FA4: A resync that times out lets a skipping loop mix steps](FA4-a-resync-that-times-out-is-spared-the-step.md). Partly mended. A shrink's own timeout still calls for no step.
+- [FA5: One failed start ends a sweep whose ranks all start afresh](FA5-one-failed-start-ends-a-sweep-whose-ranks-start-afresh.md).
+- [FA6: A wrapper's runs go uncounted under `timeout`](FA6-a-wrappers-runs-go-uncounted-under-timeout.md).
+- [FB1: A spine that dies beside a gray uplink parts two leaves](FB1-a-spine-that-dies-beside-a-gray-uplink-parts-two-leaves.md).
+- [FB8: Behind a default route or an aggregate, a pulled cable parts two leaves](FB8-behind-a-default-route-a-pulled-cable-parts-for-good.md).
+- [FC10: A preempted run's best model is never joined](FC10-a-preempted-runs-best-model-is-never-joined.md). Partly mended. A launcher that is killed before it has joined them leaves pieces, which only a `Reader` loads.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [KB4: A fork or a failed call gives a bucket other pages than a device has registered](KB4-a-registered-bucket-gets-other-pages.md).
+- [KB9: Forked ranks abort in their first backward pass](KB9-forked-ranks-abort-in-their-first-backward-pass.md).
 - [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
 - [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
 - [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
@@ -93,6 +136,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md). Partly mended. Such a cable is not called free, unless the job is another user's and is stopped.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
 - [OG5: Another user can forge a nameplate](OG5-another-user-forges-a-nameplate.md). Partly mended. A made-up job still keeps a cable from being called free.
+- [PL1: Many connects at once never finish](PL1-many-connects-never-finish.md). Partly mended. The 768 connects take 1 s. With 511 real peers on two cores, the 4,088 take 20 s or over 40, and healthy links are named.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
@@ -145,7 +189,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Partly mended. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
-- [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
+- [Z1001 = HR7: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
 - [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up, and probes back off. A shared queue of over a second still fails the first step, and the real run has not been repeated.
 - [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
@@ -174,6 +218,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
 - [CK3: A rank that is fenced until a resync stops its other communicators, even with `retry_in_place`](CK3-a-lost-place-stops-other-communicators.md). By design. The manual did not say so, and the simulator's judge did not know.
+- [FD6: An optimizer that failed before any write is refused](FD6-an-optimizer-that-wrote-nothing-is-refused.md). By design. The changelog has the upgrade step.
 - [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md). By design, for a step that had not ended. Any other is refused.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
 - [NB3: A sparse tensor's duplicate entries are added in its own type](NB3-a-sparse-tensors-duplicates-are-added-in-its-type.md). By design. Gloo does the same.
@@ -205,6 +250,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
 - [BK6: A replacement cuts its digest otherwise, and the next recovery is refused](BK6-a-replacement-cuts-its-digest-otherwise.md).
 - [BR1: Another user's idle sockets make `status` kill a rank](BR1-another-user-uses-up-a-ranks-descriptors.md).
+- [BR9: Idle connections hide the death of a plugin's peer](BR9-idle-connections-hide-a-death.md).
 - [BR10: An emptied store puts a sweep out of step](BR10-an-emptied-store-puts-a-sweep-out-of-step.md).
 - [BR11: An emptied store keeps a wrapper's replacement out for good](BR11-an-emptied-store-keeps-a-wrappers-replacement-out.md).
 - [BR12: A standalone launcher's store listens on every address](BR12-a-standalone-launcher-listens-everywhere.md).
@@ -246,6 +292,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
 - [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md).
+- [CK10: One of the plugin's streams fails beside a link that drops large frames](CK10-a-plugin-stream-fails-beside-a-loss-of-large-frames.md). Mended. That run was never repeated, so its cause is inferred.
 - [CK11, HR3: A caller that ignores what `acknowledge` says has different steps summed](CK11-an-acknowledged-commit-is-taken-for-a-failure.md).
 - [CM1: A job that is paused in its commit destroys a later job's save](CM1-a-paused-commit-destroys-a-later-save.md).
 - [CM2: Two saves at once with one `Writer` leave a folder that cannot be loaded](CM2-two-saves-with-one-writer-are-mixed.md).
@@ -287,6 +334,30 @@ how it was fixed, which test shows it and what the fix cost.
 - [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
 - [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
 - [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
+- [FA1: After a regrowth, `.highest` is below a step that was given](FA1-the-highest-step-is-below-one-that-was-given.md).
+- [FA2: A step that comes round again passes for a constant](FA2-a-step-that-comes-round-passes-for-a-constant.md).
+- [FA3: A loop that resyncs until all agree never ends after a regrowth](FA3-a-loop-that-resyncs-until-all-agree-never-ends.md).
+- [FB2: A leaf of many prefixes is left late](FB2-a-leaf-of-many-prefixes-is-left-late.md).
+- [FB3: A restarted zebra takes a detour for the best route](FB3-a-restarted-zebra-takes-a-detour-for-the-best-route.md).
+- [FB4: A preloaded copy of a seeded generator is seeded again in each fork](FB4-a-copy-of-a-seeded-generator-is-seeded-again.md).
+- [FB5: A preloaded module learns its rank unseen](FB5-an-import-learns-its-rank-unseen.md).
+- [FB6: A mended link idles while a gray one takes all](FB6-a-mended-link-idles-while-a-gray-one-takes-all.md).
+- [FB7: Standing warnings delay a new one](FB7-standing-warnings-delay-a-new-one.md).
+- [FC1: A rollback on other hosts is undone](FC1-a-rollback-on-other-hosts-is-undone.md).
+- [FC2: The next run passes over a save that was kept for it](FC2-the-next-run-passes-over-a-save-that-was-kept-for-it.md).
+- [FC3: A run that its script names is never written out](FC3-a-run-named-by-its-script-is-never-written-out.md).
+- [FC4: A folder that is not mounted counts as written](FC4-a-folder-out-of-sight-counts-as-written.md).
+- [FC5: A Reader waits for ever beside a full disk](FC5-a-reader-waits-for-ever-beside-a-full-disk.md).
+- [FC6: A run that fails of a lost host leaves plain PyTorch the old save](FC6-a-failed-runs-last-save-is-not-joined.md).
+- [FC7: A replay saves over a checkpoint after a signal and `os._exit`](FC7-a-replay-saves-over-a-checkpoint-after-os-exit.md).
+- [FC8: A wrapper's later trial gets a stopped trial's weights](FC8-a-wrappers-next-trial-gets-a-stopped-trials-weights.md).
+- [FD1, FD2: A step that was cut short is repeated if its writes raised no version](FD1-versions-do-not-show-every-write.md).
+- [FD3, FD8, FD9: The guard against old graphs refuses new ones, and misses a dropped DDP](FD3-the-guard-on-parameters-fails-both-ways.md).
+- [FD4: Any optimizer with an attribute `averager` raises at every step](FD4-an-averager-attribute-breaks-any-optimizer.md).
+- [FD5: An FSDP2 on another backend keeps a failed step's microbatches](FD5-fsdp2-on-gloo-keeps-microbatches.md).
+- [FD7: A label outlives its job if the default group is another backend's](FD7-a-label-outlives-another-backends-job.md).
+- [FD10: A copy of a half-made optimizer's state lifts the refusal](FD10-a-half-made-state-is-handed-on.md).
+- [FD11: `recover` resets another thread's FSDP2 in mid-pass](FD11-recover-resets-another-threads-fsdp2.md).
 - [FL1: A send that needs a step raises `StepFailed` if a peer has begun to recover](FL1-a-send-that-needs-a-step-fails-otherwise.md).
 - [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md).
 - [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
@@ -370,6 +441,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
 - [KB1: A second kill, or a slow store, puts a sweep out of step](KB1-a-second-kill-puts-a-sweep-out-of-step.md).
 - [KB6: A save on SIGTERM was kept only by the launchers' notes](KB6-a-save-on-sigterm-was-kept-only-by-the-launchers-notes.md).
+- [KB7: Two jobs save to one folder where listings are cached](KB7-two-saves-where-listings-are-cached.md).
+- [KB8: An exit drops sends that were completed](KB8-an-exit-drops-completed-sends.md).
 - [KB25: A leaf that starts behind an uplink that is out is never learnt](KB25-a-leaf-that-starts-behind-a-hidden-port.md).
 - [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md).
 - [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md).
@@ -439,14 +512,21 @@ how it was fixed, which test shows it and what the fix cost.
 - [ML7: Under `mlockall`, a failed call on a bucket ends late](ML7-under-mlockall-a-failed-call-ends-late.md).
 - [ML8: A first asynchronous call raises `KeyError` if a named tuple is made next](ML8-a-first-call-raises-in-a-named-tuple.md).
 - [MS1: Two drains lose a save if the script first loads another folder](MS1-two-drains-lose-a-second-folders-save.md).
+- [MS2: `MemoryTrainer` cannot resume a model that has an unused parameter](MS2-memorytrainer-cannot-resume-an-unused-parameter.md).
 - [MS3: A named run's restart does not wait for its saves (also KB5)](MS3-a-named-runs-restart-does-not-wait-for-its-saves.md).
+- [MS4: A folder that was moved with a star counts as empty, and is erased](MS4-a-folder-moved-with-a-star-is-erased.md).
+- [MS5: `MemoryTrainer` skips an epoch's evaluation and checkpoint](MS5-memorytrainer-skips-an-epochs-evaluation.md).
+- [MS6: A script that always fails is restarted for ever](MS6-a-failing-script-is-restarted-for-ever.md).
 - [MS7: A folder for each step never begins the count of restarts again](MS7-a-folder-for-each-step-runs-out-of-restarts.md).
 - [MS8: A drain beside a blamed host restarts the job for ever](MS8-a-drain-beside-a-blamed-host-restarts-for-ever.md).
 - [MS9: One bad host ends a run that could go on without it](MS9-a-bad-host-ends-a-run-that-could-shrink.md).
+- [MS10: `MemoryStrategy` forgets a validation, and so the best model](MS10-memorystrategy-forgets-a-validation.md).
 - [MS11: A save waits for a lease for ever](MS11-a-save-waits-for-a-lease-for-ever.md).
+- [MS12: `MemoryTrainer` resumes from a checkpoint that has no optimizer](MS12-memorytrainer-resumes-without-an-optimizer.md).
 - [MS13: A drain takes the last copies beside a host whose memory was emptied](MS13-a-drain-takes-the-last-copy-beside-an-emptied-host.md).
 - [MS14: Draining the host that breaks ties ends the run](MS14-draining-the-tie-breaker-ends-the-run.md).
 - [MS15: A preloaded Lightning takes every rank for rank 0](MS15-a-preloaded-lightning-takes-every-rank-for-rank-0.md).
+- [MS16: `MemoryStrategy` ends well, and the final weights are nowhere](MS16-memorystrategy-ends-with-its-weights-nowhere.md).
 - [N1: A NIC that is deleted and made again is never used again](N1-remade-interface.md).
 - [N2: One NIC without an address stops every new connection, and every replacement](N2-nic-without-address.md).
 - [N3: The plugin fails a peer that is only late to connect](N3-plugin-late-peer.md).
@@ -463,10 +543,13 @@ how it was fixed, which test shows it and what the fix cost.
 - [N14: The plugin needs more ports than it says](N14-plugin-ports-linger.md).
 - [NA1: A regrowth takes two histories for one](NA1-a-regrowth-takes-two-histories-for-one.md).
 - [NA2: Replacements shrink away the only holder of the state, unwarned](NA2-replacements-shrink-away-the-only-holder.md).
+- [NA3: A subgroup that is opened again never begins anew after a retry](NA3-a-reopened-subgroup-never-begins-anew.md).
 - [NA6: A regrowth with no step is accepted, and sums two steps](NA6-a-regrowth-with-no-step-is-accepted.md).
 - [NA7: `dist.shrink_group` resyncs a replacement that has no state](NA7-shrink-group-resyncs-a-replacement-with-no-state.md).
 - [NA8: A rank that has missed a resync is let through the next with no step](NA8-a-rank-that-missed-a-resync-needs-no-step.md).
 - [NA9: A `recover` that times out lets a skipping loop mix steps](NA9-a-recovery-that-times-out-is-spared-the-step.md).
+- [NA12: An acknowledged call is listed again after a regrowth](NA12-an-acknowledged-call-is-listed-again.md).
+- [NB1: One pause stalls an all-to-all through the plugin for good](NB1-one-pause-stalls-an-all-to-all.md).
 - [NB2: A group that is made after `label(step)` has no label](NB2-a-new-group-has-no-label.md).
 - [NB4: After `recover`, an old DDP's backward pass is not summed](NB4-a-backward-pass-after-recover-is-not-summed.md).
 - [NB5: With `ZeroRedundancyOptimizer`, a failed step is applied twice](NB5-zero-takes-a-failed-step-twice.md).
@@ -488,10 +571,12 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC12: The plugin took back a link that still lost 0.5%](NC12-a-gray-link-is-taken-back.md).
 - [NC13: `qualify` failed sound servers for a gray link's probes, and could wait for ever](NC13-qualify-fails-a-gray-link-for-its-probes.md).
 - [NC14: On a busy machine the plugin named a gray link after up to 45 s](NC14-a-busy-machine-names-a-gray-link-late.md).
+- [NO1: `MemoryStrategy` passes over the checkpoint of Lightning's requeue](NO1-memorystrategy-passes-over-a-requeues-checkpoint.md).
 - [NO5: A scheduler kills the watcher, and a finished run is resumed](NO5-a-scheduler-kills-the-watcher.md).
 - [NO6 and NO3: A job that a rank submits inherits that rank's place](NO6-a-submitted-job-inherits-its-submitters-rank.md).
 - [NO7: A drained host leaves before its copies are remade](NO7-a-drained-host-leaves-before-its-copies-are-remade.md).
 - [NO8: A spare with fewer devices ends the run](NO8-a-spare-with-fewer-devices-ends-the-run.md).
+- [NO9: With a folder for each step, a drain never happens](NO9-with-a-folder-for-each-step-a-drain-never-happens.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).
@@ -549,7 +634,12 @@ how it was fixed, which test shows it and what the fix cost.
 - [PK3: A test deletes one of Inductor's options](PK3-a-test-deletes-inductors-option.md).
 - [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Mended. The fault was the test's.
 - [PK5: A test pauses a rank that holds its barrier's lock](PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). Mended. It was a fault of the test alone.
+- [PL2: The plugin never judges the last link in service](PL2-the-last-link-is-never-judged.md).
+- [PL5: One dead NIC hides a peer's kill until the deadline](PL5-one-dead-nic-hides-a-kill.md).
+- [PL6: A job that was suspended as a whole fails as it wakes](PL6-a-suspended-job-blames-its-peers.md).
 - [PL8: After a rank's death the second `commit_step` waits 600 s, and raises](PL8-commit-step-waits-for-a-dead-rank.md).
+- [PL10: Over RDMA, the plugin never uses a NIC that was down at the start](PL10-rdma-never-uses-a-nic-that-was-down.md).
+- [PL11: One paused peer stalls every other connection](PL11-a-paused-peer-stalls-all-others.md).
 - [PL12: `commit_step` votes yes when it cannot read a group's error](PL12-commit-step-votes-yes-in-doubt.md).
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
@@ -776,7 +866,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
 - [TR1: Two ranks that fail together put a sweep out of step](TR1-two-failed-ranks-put-a-sweep-out-of-step.md).
 - [TR2: With `ordered` sums, DDP is refused at its first fault](TR2-ordered-sums-end-ddp-at-its-first-fault.md).
+- [TR4: A failing script with a dated log is restarted for ever](TR4-a-failing-script-with-a-dated-log-restarts-for-ever.md).
+- [TR5: One late host ends an elastic run's requeue](TR5-one-late-host-ends-an-elastic-runs-requeue.md).
 - [TR6: A host that is cut off in its 30 s saves over the next job's checkpoint (KB2's first half)](TR6-a-cut-off-host-saves-over-the-next-job.md).
+- [TR7: A timer that `ignore` names inside the state ends the run](TR7-an-ignored-timer-in-the-state-ends-the-run.md).
 - [TR9: One kill ends a sweep whose trials are named](TR9-one-kill-ends-a-sweep-of-named-trials.md).
 - [TR11: A returning host gives a sweep's trial the last trial's weights](TR11-a-returning-host-gives-a-trial-the-last-ones-weights.md).
 - [TR13: After `os._exit(0)` under torchrun, a finished run's snapshot is resumed](TR13-os-exit-keeps-a-finished-runs-snapshot.md).
@@ -793,6 +886,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [U7: The plugin in a forked child writes into the child's memory](U7-plugin-in-a-forked-child.md).
 - [U8: Dropping a subgroup forgets a receive that has no deadline](U8-dropped-subgroup-forgets-a-receive.md).
 - [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
+- [UR1: `MemoryTrainer` drops what an optimizer has made since its first step](UR1-memorytrainer-drops-later-optimizer-state.md).
 - [UR2: One killed rank erases every save in memory](UR2-one-killed-rank-erases-every-save-in-memory.md).
 - [UR3: PyTorch's backend ignores `GRAYWIRE_STORE_PORT`](UR3-the-backend-ignores-the-stores-port.md).
 - [UR4: Two pods of one machine have both copies of a save](UR4-two-pods-of-one-machine-have-both-copies.md).
@@ -1116,8 +1210,14 @@ how it was fixed, which test shows it and what the fix cost.
 - [X10501: With one survivor, an earlier copy's buffers count as lost though they are alike](X10501-an-earlier-copys-buffers-count-as-lost.md).
 - [X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent](X10502-an-earlier-copy-keeps-a-later-buffer.md).
 - [X10503: A copy that waits for a later call has a peer's running statistics, however many survive](X10503-a-copy-that-waits-has-a-peers-statistics.md).
+- [XS1: On NFS the first save to a new folder always fails](XS1-no-first-save-succeeds-on-nfs.md).
+- [XS2: A save outgrows the job's control group, and the kernel kills the rank](XS2-a-save-outgrows-the-control-group.md).
+- [XS3: A `fast_dev_run` becomes the run's checkpoint](XS3-a-fast-dev-run-becomes-the-checkpoint.md).
+- [XS4: On NFS, an `ls -l` during a save ends the run](XS4-a-listing-on-nfs-fails-a-save.md).
 - [XS5: `graywire.run` cannot start under conda's Python](XS5-the-launcher-cannot-start-under-condas-python.md).
+- [XS7: A shared folder that one host reaches by a symbolic link is refused](XS7-a-folder-behind-a-link-is-refused.md).
 - [XS8: FRR's IPv6 updates put a faulty uplink back](XS8-ipv6-updates-put-a-gray-uplink-back.md).
+- [XS9: On NFS a restored checkpoint is not seen, and is then erased](XS9-a-restored-checkpoint-is-unseen-on-nfs.md).
 - [Y1: A wait times out and its call goes on, so a retry is a step off](Y1-a-wait-times-out-and-its-call-goes-on.md).
 - [Y2: One array in two open calls ends as a mixture](Y2-one-array-in-two-open-calls.md).
 - [Y3: `monitored_barrier` and a mesh's groups wait for 30 minutes](Y3-a-missing-timeout-is-30-minutes.md).
