@@ -47,7 +47,7 @@ def rank_library() -> Path:
 
 def rank_command() -> list[str]:
     """All but a rank's options."""
-    return [sys.executable, "-S", "-c", RANK, str(rank_library()), "--", f"--library={library()}"]
+    return [sys.executable, "-Su", "-c", RANK, str(rank_library()), "--", f"--library={library()}"]
 
 
 def topology() -> str:
