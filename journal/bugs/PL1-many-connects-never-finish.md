@@ -11,5 +11,6 @@
 **Fix.** A turn reads the greeters until they are empty. Only 32 rounds of greetings await answers at a time, and rounds back off. The interfaces are cached. Sessions' keep-alives, repeats and searches slow with their number: see [the design](../plugin-crowds.md).
 
 **Test.** `thousands_of_connects_at_once_all_finish` in `connections/driver/proposals.rs` makes the 4,088 sessions of 511 peers on 8 devices, to four nodes.
+What is left is expected to fail in `audit/repros/plugin/PL1-connects-to-511-peers-take-over-a-minute.py`. In one run of a debug build, with the peers on two cores, 1,706 connects had finished after 60 s, and no link was named.
 
 **Cost.** A peer that was deaf for some seconds is greeted up to 0.8 s later. With 4,088 sessions a search for a path across rails begins after 4 s, and a silent peer is an error up to 30 s before the default deadline.
