@@ -11,7 +11,11 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [last-copies.md](last-copies.md): every host writes out the pieces that the folder lacks, in place of the launchers' notes of who has the last copy.
 - [descent.md](descent.md): how a snapshot proves that the run descends from it.
 - [hidden-state.md](hidden-state.md): digests of the next batches, and files' dates in the label. Both were built, and lost.
-- [uplinks-that-never-part.md](uplinks-that-never-part.md): a hidden link no longer shows where it leads, so agents now hide none.
+- [resuming-frameworks.md](resuming-frameworks.md): the adapters save only where their frameworks could, and a save says what is loaded.
+- [shared-folders.md](shared-folders.md): a save removes files only on proof, asks NFS's server before it believes a path, and counts control groups in its room.
+- [uplinks-that-never-part.md](uplinks-that-never-part.md): a hidden link no longer shows where it leads, so agents hide none. Detours can still do harm, so they are off by default.
+- [plugin-crowds.md](plugin-crowds.md): what thousands of sessions cost the plugin, and what is left of that.
+- [cost-of-owning-and-saving.md](cost-of-owning-and-saving.md): the fixes of sums and saves beside `c39960d5`.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [last-runs-at-size.md](last-runs-at-size.md): the final code leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
 - [checks.md](checks.md): each independent check of the promises, and what it found.

@@ -2197,3 +2197,31 @@ Someone who made none of these changes read every hunk that removes or alters a 
 | The fabric rig's reading of verdicts | As strict. It drops only the order that sorting by text invented, and now reports a verdict once for each rank that logs it |
 | The rig's longer fault for a late onset | As strict. 200 ms and 1 s are unchanged |
 | `scripts/test-versions`; the race's drawn order and its rows for a step | As strict. The same tests and cases run |
+
+## With the fixes of wrong answers and losses since c39960d5
+
+Testers who wrote none of these changes ruled on them, but for the last table.
+
+| Change | Ruling |
+|---|---|
+| The engine's tests that went on with no step after a fenced commit, a failed retry or a timeout | Stricter on safety: each asserts the refusal, and then the old result with a step. Three had first been moved to `retry_in_place`, which was looser, and run in both modes again. `carried.rs` gains a resync |
+| Five tests of shrinks gain `move_step` | **Looser, as the product is.** Each showed that a program with a constant step gets in after a replacement, and such a program is now warned once (RB13) |
+| `program_fuzz.rs`; the printed loops; `test_a_shrink_discards_no_message_unasked` | Stricter: more programs, kills and cases |
+| Tests of identity that gain `GRAYWIRE_ATTEMPT` | **Looser, as the product is.** An unnamed retry of one rank is now refused. SB6's two pass on any error |
+| The agents' tests of hiding and recalls | They went with the mechanism, and their successors are stricter. **Looser on purpose** where a spine has no agent: it goes on using the gray link |
+| `audit/detours.py` | Stricter in time, and **looser** for links that lose 20% or more |
+| `keys.rs` | As strict for the new rule on comments |
+| Launchers in tests each name a machine | No assertion changes, but **the launcher's own name for its server is less covered** |
+| `test_stored_snapshots_open_whole` allows empty notes | Looser, with cause. Any piece or directory still fails it |
+| `virtual_run.py`'s model of saves | As strict on loss. **It no longer shows that a drain's load is from memory** |
+| The outside check's enders suppress errors of `close` | **Slightly looser:** it hides any error of Graywire's there |
+| Two seeds of the adapters' new tests were dropped | **Looser.** The tester found that both pass |
+
+| Change with no second reader yet | Why |
+|---|---|
+| `test_a_transfer_whose_recovery_times_out_breaks_its_stream` and `a_recovery_that_has_timed_out_fences_nobody_after_a_shrink` retry in place | By default that timeout now calls for a step. Their assertions are the same |
+| `so_does_a_job_that_grows_whole_after_all_its_first_processes_have_ended` expects a mismatch at the regrowth | NA1's rule |
+| `test_half_steps.py` expects a refusal of an optimizer that wrote nothing | FD6 |
+| The fabric's rig passes `--uplinks withdraw`, and looks for `proto redirect` | The default and the protocol have changed |
+| The static node's login; `a_script_that_starts_all_the_ranks_...` | Rewritten for FA5's and FA6's rule |
+| NCCL's ranks run with `-u` | One test passed only where `PYTHONUNBUFFERED` was set |

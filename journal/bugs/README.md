@@ -45,6 +45,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
 - [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md).
+- [KB11: On busy cores, a plugin's message waits for seconds with no fault](KB11-a-late-turn-earns-one-burst.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
