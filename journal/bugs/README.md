@@ -37,6 +37,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [FB9: After a cable bounces, a gray uplink is never left](FB9-after-a-cable-bounces-a-gray-uplink-is-never-left.md).
 - [FC9: `ordered` sums end a DDP with `static_graph` at its first fault](FC9-ordered-sums-end-a-static-graph.md).
 - [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
+- [FF4: Lifelines stay on idle rails that have died](FF4-lifelines-stay-on-idle-rails-that-have-died.md).
 - [GL1: A cable that is out at the start slows the job for good](GL1-a-cable-that-is-out-at-the-start-slows-the-job-for-good.md).
 - [GL2: A leaf that is off at the start hides a deaf link](GL2-a-leaf-that-is-off-at-the-start-hides-a-dead-link.md).
 - [GL3: A NIC that is listed by its address never returns](GL3-a-nic-that-is-listed-by-its-address-never-returns.md).
@@ -359,6 +360,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [FD7: A label outlives its job if the default group is another backend's](FD7-a-label-outlives-another-backends-job.md).
 - [FD10: A copy of a half-made optimizer's state lifts the refusal](FD10-a-half-made-state-is-handed-on.md).
 - [FD11: `recover` resets another thread's FSDP2 in mid-pass](FD11-recover-resets-another-threads-fsdp2.md).
+- [FF1: An aborted job's close waits for the deadline](FF1-an-aborted-jobs-close-waits-for-the-deadline.md).
+- [FF2: A route that is chosen by port is taken for none](FF2-a-route-by-port-is-taken-for-none.md).
+- [FF3: A connect that must find its rail takes seconds](FF3-a-connect-across-rails-takes-seconds.md).
+- [FF5: An earlier abort makes a clean exit drop its sends](FF5-an-earlier-abort-drops-a-clean-exits-sends.md).
 - [FL1: A send that needs a step raises `StepFailed` if a peer has begun to recover](FL1-a-send-that-needs-a-step-fails-otherwise.md).
 - [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md).
 - [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).

@@ -58,6 +58,8 @@ impl Context {
 static PLUGIN: Slot = Slot(OnceLock::new());
 static LOGGER: OnceLock<Logger> = OnceLock::new();
 static OPEN_COMMS: AtomicUsize = AtomicUsize::new(0);
+/// A close or an exit that leaves any of these is an abort.
+static OPEN_REQUESTS: AtomicUsize = AtomicUsize::new(0);
 
 /// A version's table: its name, and then its functions, of which some may be null.
 #[repr(transparent)]
@@ -114,7 +116,7 @@ fn guard(call: impl FnOnce() -> Result<()>) -> c_int {
     let report = |error: Error| {
         log(LOG_WARN, &error.to_string());
         if let Ok(plugin) = plugin() {
-            plugin.node.set_aborted(true);
+            plugin.node.write_off_sends();
         }
         match error.kind() {
             ErrorKind::TimedOut | ErrorKind::ConnectionReset | ErrorKind::NotConnected => {
@@ -151,13 +153,20 @@ fn start() -> Result<Plugin> {
     log(LOG_INFO, &format!("Using {}", plugin.node.interfaces().join(", ")));
     // Any that are counted are an ancestor's.
     OPEN_COMMS.store(0, Relaxed);
+    OPEN_REQUESTS.store(0, Relaxed);
     // SAFETY: the library is never unloaded.
     unsafe { libc::atexit(leave) };
     Ok(plugin)
 }
 
 extern "C" fn leave() {
-    let _ = catch_unwind(|| plugin().map(|plugin| plugin.node.leave()));
+    let _ = catch_unwind(|| {
+        let Ok(plugin) = plugin() else { return };
+        if OPEN_REQUESTS.load(Relaxed) > 0 {
+            plugin.node.write_off_sends();
+        }
+        plugin.node.leave();
+    });
 }
 
 extern "C" fn init_v10(logger: Option<Logger>, _profiler: Unused) -> c_int {
@@ -240,10 +249,7 @@ fn open(out: Out<Option<Box<Comm>>>, make: impl FnOnce(&Plugin) -> Result<Option
     guard(|| {
         *out = make(plugin()?)?.map(Comm::new).map(Box::new);
         match out {
-            Some(_) => {
-                OPEN_COMMS.fetch_add(1, Relaxed);
-                plugin()?.node.set_aborted(false);
-            }
+            Some(_) => _ = OPEN_COMMS.fetch_add(1, Relaxed),
             // NCCL asks in a tight loop, and may be keeping the plugin's thread from a core.
             None => std::thread::yield_now(),
         }
@@ -337,6 +343,7 @@ unsafe extern "C" fn isend(
     guard(|| {
         // SAFETY: NCCL lends the buffer until the request is done.
         out.write(unsafe { comm.post((data, bytes), region, false) }?);
+        OPEN_REQUESTS.fetch_add(1, Relaxed);
         Ok(())
     })
 }
@@ -358,6 +365,7 @@ unsafe extern "C" fn irecv(
         let is_polled = request.addr() == OPTIONAL_RECV_COMPLETION || !plugin()?.is_told_of_polling;
         // SAFETY: the same promise is made for this buffer.
         *request = unsafe { comm.post((*data, *bytes), regions.copied().flatten(), is_polled) }?;
+        OPEN_REQUESTS.fetch_add(1, Relaxed);
         Ok(())
     })
 }
@@ -387,6 +395,7 @@ unsafe extern "C" fn test(
         if let Some(bytes) = comm.test(ticket)? {
             size.map(|size| size.write(bytes as c_int));
             *done = 1;
+            OPEN_REQUESTS.fetch_sub(1, Relaxed);
         }
         Ok(())
     })
@@ -395,8 +404,9 @@ unsafe extern "C" fn test(
 /// A process may end at once after its last close, and without running its exit handlers.
 extern "C" fn close(comm: Option<Box<Comm>>) -> c_int {
     guard(|| {
-        if comm.as_ref().is_some_and(|it| it.is_unfinished()) {
-            plugin()?.node.set_aborted(true);
+        if let open @ 1.. = comm.as_deref().map_or(0, Comm::open_requests) {
+            OPEN_REQUESTS.fetch_sub(open, Relaxed);
+            plugin()?.node.write_off_sends();
         }
         if comm.is_some_and(|it| !it.is_inherited()) && OPEN_COMMS.fetch_sub(1, Relaxed) == 1 {
             plugin()?.node.flush();

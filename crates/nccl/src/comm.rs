@@ -54,9 +54,9 @@ impl Comm {
         self.0.is_inherited()
     }
 
-    /// Whether a request is open, or was when its buffer was taken back. At a close, that is an abort.
-    pub fn is_unfinished(&self) -> bool {
-        self.queue().is_ok_and(|it| !it.requests.is_empty())
+    /// How many requests are open, or were when their buffer was taken back.
+    pub fn open_requests(&self) -> usize {
+        self.queue().map_or(0, |it| it.requests.len())
     }
 
     /// # Safety

@@ -7,7 +7,8 @@
 //!   is on the link, and is right only if the rails share their switches. It gets nothing until ARP has found it.
 //! - A neighbour that has gone. It gets nothing while its path is silent and the socket has a queue.
 //!
-//! ARP is still asked, by an empty datagram from a socket that is then closed.
+//! ARP is still asked, by an empty datagram from a socket that is then closed. If that leaves no entry,
+//! the address needs no ARP after all, as when a rule chooses its route by port.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -47,6 +48,8 @@ struct Address {
     route_until: Time,
     asked_until: Time,
     was_found: bool,
+    /// Whether a knock has left no entry, and none has been seen since.
+    is_routed: bool,
 }
 
 impl Neighbours {
@@ -78,9 +81,16 @@ impl Neighbours {
             (self.table, self.table_until) = (read_table(socket), now + TABLE_LIFETIME);
         }
         // One that needs no ARP, or is behind a router, has no entry.
-        it.was_found = self.table.get(&ip).copied().unwrap_or(!it.is_guessed);
+        let entry = self.table.get(&ip).copied();
+        it.is_routed &= entry.is_none();
+        it.was_found = entry.unwrap_or(!it.is_guessed || it.is_routed);
         if !it.was_found && now >= it.asked_until && (!it.is_guessed || self.may_guess(now)) {
-            socket.knock(to);
+            if socket.knock(to).is_ok() && entry.is_none() {
+                // The kernel makes an entry before the send returns.
+                self.table = read_table(socket);
+                it.is_routed = !self.table.contains_key(&ip);
+                it.was_found = it.is_routed;
+            }
             it.asked_until = now + ASKING_TIME;
             if it.is_guessed {
                 self.table_until = self.table_until.min(now + ANSWER_TIME);

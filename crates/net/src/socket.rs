@@ -231,11 +231,10 @@ impl DatagramSocket {
 
     /// Has the kernel look for the neighbour at this address, at no cost to this socket's queue. Whoever
     /// listens there gets an empty datagram, which means nothing.
-    pub(super) fn knock(&self, to: SocketAddr) {
-        if let Ok(socket) = self.on_another_port() {
-            socket.leave_as(self);
-            let _ = socket.udp.send_to(&[], to);
-        }
+    pub(super) fn knock(&self, to: SocketAddr) -> io::Result<()> {
+        let socket = self.on_another_port()?;
+        socket.leave_as(self);
+        socket.udp.send_to(&[], to).map(drop)
     }
 
     /// How much has yet to leave the host, counting the kernel's overhead.

@@ -29,10 +29,11 @@ pub(super) enum Command {
     Send(Arc<Connection>, Message, Bytes),
     /// Lends the buffer of the piece of this number.
     Lend(Arc<Connection>, u64, Arc<Loan>, Role),
+    /// No flush is to wait long for the sends that have been completed so far.
+    WriteOff,
     /// Drops `done` once all has been delivered or given up, after ending every session if so asked.
     Flush {
         is_leaving: bool,
-        is_aborted: bool,
         done: mpsc::Sender<()>,
     },
 }

@@ -32,8 +32,8 @@ mod status;
 mod stopwatch;
 mod stream;
 
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, mpsc};
 
 use graywire_os::error::During;
@@ -77,7 +77,6 @@ pub struct Node {
     handle: Handle,
     /// How many senders it has made.
     senders: AtomicU32,
-    is_aborted: AtomicBool,
     rdma: RdmaSettings,
     registrar: ProcessLocal<Registrar>,
 }
@@ -135,7 +134,6 @@ impl Node {
             heap: ProcessLocal::new(heap),
             handle,
             senders: 0.into(),
-            is_aborted: false.into(),
             rdma: settings.rdma,
             registrar,
         })
@@ -225,10 +223,10 @@ impl Node {
         self.wait_for_delivery(false);
     }
 
-    /// Says whether the caller has given up its work, as at an abort or after an error. Nobody then needs
-    /// its completed sends, and no flush waits longer for them than for the rest.
-    pub fn set_aborted(&self, is_aborted: bool) {
-        self.is_aborted.store(is_aborted, Relaxed);
+    /// Says that the caller has given up its work, as at an abort or after an error. The sends that have
+    /// been completed so far go on, but no flush waits longer for them than for the rest. Later ones count.
+    pub fn write_off_sends(&self) {
+        self.commands.post(Command::WriteOff);
     }
 
     /// As [`flush`](Self::flush), and then tells every peer that this process is leaving.
@@ -248,10 +246,8 @@ impl Node {
     fn wait_for_delivery(&self, is_leaving: bool) {
         if !self.is_inherited() {
             let (done, wait) = mpsc::channel();
-            let is_aborted = self.is_aborted.load(Relaxed);
-            self.commands.post(Command::Flush { is_leaving, is_aborted, done });
+            self.commands.post(Command::Flush { is_leaving, done });
             while wait.recv_timeout(LINGER) == Err(mpsc::RecvTimeoutError::Timeout)
-                && !is_aborted
                 && !self.commands.has_stopped()
             {}
         }

@@ -22,6 +22,9 @@ const GREETING_INTERVAL: Duration = Duration::from_millis(50);
 /// That time doubles after each so many rounds, so many times.
 const ROUNDS_A_DOUBLING: u32 = 4;
 const MOST_DOUBLINGS: u32 = 4;
+/// But first each way across the rails has so many turns. One that has no route waits for its turn to
+/// ask by ARP, and is greeted at the next.
+const BRISK_TURNS: u32 = 4;
 
 /// The repeats of one greeting, by every NIC. They wait for no answer, as a session's transport
 /// would on a rail that has been silent.
@@ -30,6 +33,8 @@ pub(super) struct Rounds {
     pub due_at: Time,
     pub awaited_until: Time,
     count: u32,
+    /// How many of them do not count towards a doubling.
+    brisk: u32,
     stopwatch: Stopwatch,
 }
 
@@ -43,6 +48,7 @@ impl Rounds {
     pub fn begin(&mut self, now: Time, addresses: &[IpAddr]) -> impl Iterator<Item = IpAddr> {
         let round = self.count as usize;
         self.count = self.count.saturating_add(1);
+        self.brisk = 2 * BRISK_TURNS * addresses.len().saturating_sub(1) as u32;
         (self.due_at, self.awaited_until) = (now + self.interval(), now + GREETING_INTERVAL);
         self.span(now);
         // Every other round keeps to the rails, and the rest try each way across them in turn.
@@ -50,7 +56,8 @@ impl Rounds {
     }
 
     fn interval(&self) -> Duration {
-        GREETING_INTERVAL * (1 << (self.count / ROUNDS_A_DOUBLING).min(MOST_DOUBLINGS))
+        let doublings = self.count.saturating_sub(self.brisk) / ROUNDS_A_DOUBLING;
+        GREETING_INTERVAL * (1 << doublings.min(MOST_DOUBLINGS))
     }
 }
 
@@ -118,6 +125,19 @@ mod tests {
     use graywire_net::interface;
 
     use super::*;
+
+    #[test]
+    fn each_way_across_is_tried_twice_before_the_rounds_back_off() {
+        for nics in 2..=16 {
+            let addresses = Vec::from_iter((0..nics).map(|it| IpAddr::from([10, it, 0, 1])));
+            let (mut rounds, mut now, mut tried) = (Rounds::default(), Time::ZERO, Vec::new());
+            while rounds.interval() == GREETING_INTERVAL {
+                tried.extend(rounds.begin(now, &addresses).next());
+                now = rounds.due_at;
+            }
+            assert!(addresses.iter().all(|to| tried.iter().filter(|&it| it == to).count() >= 2));
+        }
+    }
 
     #[test]
     fn it_is_bound_to_an_address_that_cannot_be_used_yet() {

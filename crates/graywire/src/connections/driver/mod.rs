@@ -399,12 +399,12 @@ impl Driver {
                 }
                 None => {}
             },
-            Command::Flush { is_leaving, is_aborted, done } => {
+            Command::WriteOff => {
+                self.peers.values_mut().for_each(|it| it.session.has_eager_pieces = false);
+            }
+            Command::Flush { is_leaving, done } => {
                 self.lent.confirm();
                 for peer in self.peers.values_mut() {
-                    if is_aborted {
-                        peer.session.has_eager_pieces = false;
-                    }
                     if is_leaving {
                         // The caller may wait no longer than `LINGER`, and the goodbye must be out by then.
                         peer.session.leave(now() + LINGER * 3 / 4);

@@ -70,6 +70,29 @@ fn subnets_that_share_a_switch_are_crossed_though_no_route_says_so() {
     step(&ranks, 3);
 }
 
+#[test]
+fn routes_that_are_chosen_by_port_are_used() {
+    let Some(ring) = Ring::strict() else { return };
+    let (switch, unfilter) =
+        (&ring.site.switch, "for it in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$it; done");
+    switch.shell(&format!("echo 1 >/proc/sys/net/ipv4/ip_forward; {unfilter}"));
+    for (at, host) in ring.site.hosts.iter().enumerate() {
+        host.shell(unfilter);
+        for nic in 0..RAILS {
+            let (subnet, port) = (format!("10.{}.{at}", nic + 1), format!("h{at}-nic{nic}"));
+            switch.shell(&format!(
+                "ip link set {port} nomaster; ip address add {subnet}.254/24 dev {port}"
+            ));
+            host.shell(&format!(
+                "ip address flush dev nic{nic}; ip address add {subnet}.1/24 dev nic{nic}
+                 ip route add default via {subnet}.254 dev nic{nic} table 10{nic}
+                 ip rule add from {subnet}.1 sport 1024-65000 table 10{nic}"
+            ));
+        }
+    }
+    step(&ring.start("", 256 << 10), 2);
+}
+
 /// The deadline is 300 s, and the tests wait for 60 s.
 fn assert_notices_the_kill_of_rank_1(ranks: Vec<Process>) {
     ranks[1].signal(Signal::SIGKILL);
@@ -138,13 +161,17 @@ fn leave_in_an_outage(site: &Site, is_aborted: bool) -> (bool, Receiver) {
     let (receiver, handle) = to.listen().unwrap();
     let mut sender = from.connect(&handle).unwrap();
     eventually("they connect", || sender.is_open().unwrap() && receiver.is_open().unwrap());
+    // An earlier abort does not concern this send.
+    from.write_off_sends();
     site.filter(&kill_link("h0-nic*"));
     let mut message = *b"last";
     // SAFETY: it is done with before it is dropped.
     let mark = unsafe { sender.lend(&Buffer::new(message.as_mut_ptr(), 4, None), &mut 0) };
     assert!(sender.has_arrived(mark.unwrap().unwrap()).unwrap());
     drop(sender);
-    from.set_aborted(is_aborted);
+    if is_aborted {
+        from.write_off_sends();
+    }
     let (left, has_left) = mpsc::channel();
     std::thread::spawn(move || (from.leave(), left.send(())));
     let has_waited =
