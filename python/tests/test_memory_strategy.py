@@ -139,7 +139,7 @@ def drawn(seed):
     return settings | dict(schedule=fixed if seed % 2 else plateau)
 
 
-@pytest.mark.parametrize("seed", range(1, int(os.environ.get("DRAWS", 4))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DRAWS", 4))))
 def test_a_host_is_lost_at_every_hook_and_the_run_ends_as_a_calm_one(site, seed):  # noqa: F811
     def main():
         enter(site)
@@ -238,3 +238,16 @@ def test_the_tuners_trial_steps_are_not_saved(site):  # noqa: F811
         return started_at(site)
 
     assert site.run("AB", main) == 0
+
+
+def test_fe2_one_rank_alone_may_write_weights_through_the_strategy(site):  # noqa: F811
+    class Exporting(Callback):
+        def on_train_epoch_end(self, trainer, module):
+            if trainer.is_global_zero:
+                trainer.strategy.save_checkpoint({"state_dict": module.state_dict()}, "weights.pt")
+
+    def main():
+        enter(site)
+        return fit("out", memory=site.memory, every=7, callbacks=[Exporting()]).global_step
+
+    assert site.run("AB", main) == 12

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -114,7 +115,7 @@ def drawn(seed):
     return settings | (dict(save_strategy="steps") if seed % 4 == 2 else best)
 
 
-@pytest.mark.parametrize("seed", sorted({6, *range(int(os.environ.get("DRAWS", 3)))}))
+@pytest.mark.parametrize("seed", sorted({6, *range(int(os.environ.get("DRAWS", 4)))}))
 def test_a_host_is_lost_at_every_hook_and_the_run_ends_as_a_calm_one(site, seed):  # noqa: F811
     def main():
         enter(site)
@@ -149,11 +150,12 @@ def test_a_run_that_has_ended_takes_no_more_steps_unless_it_is_given_more(site):
     assert site.run("AB", main) == [(0, 5), (5, 5), (5, 5), (5, 7)]
 
 
-def test_a_run_that_stopped_early_stays_stopped(site):  # noqa: F811
+@pytest.mark.parametrize("restores", [True, False])
+def test_a_run_that_stopped_early_stays_stopped(site, restores):  # noqa: F811
     def main():
         enter(site)
         settings = dict(eval_strategy="steps", eval_steps=1, metric_for_best_model="score")
-        settings |= dict(greater_is_better=False, restore_callback_states_from_checkpoint=True)
+        settings |= dict(greater_is_better=False, restore_callback_states_from_checkpoint=restores)
         return [
             started_at(site, True, callbacks=[EarlyStoppingCallback(1)], **settings) for _ in "12"
         ]
@@ -231,3 +233,55 @@ def test_the_hub_is_told_to_leave_the_saves_out(site):  # noqa: F811
         return Path("out/.gitignore").read_text().split()
 
     assert site.run("A", main) == ["latest/"]
+
+
+@pytest.mark.parametrize(("gone", "resumed"), [(6, 3), (3, 6)])
+def test_fe1_fe6_a_restart_does_without_a_checkpoint_that_is_gone(site, gone, resumed):  # noqa: F811
+    def fail(*_):
+        raise Lost
+
+    def main():
+        enter(site)
+        own = dict(save_strategy="steps", save_steps=3, max_steps=6)
+        trainer_of("out", **own).train()
+        dist.barrier()
+        if gone == 6:
+            started_at(site, True, **own, strike=fail)
+        else:
+            # The last checkpoint is of the run's end, so it is not worth leaving the origin for.
+            by_one(os.rename, "out/checkpoint-6", "aside")
+            started_at(site, True, until("step_begin", 3), every=5, **own)
+            by_one(os.rename, "aside", "out/checkpoint-6")
+        by_one(shutil.rmtree, f"out/checkpoint-{gone}")
+        return started_at(site, True, every=5, **own)
+
+    assert site.run("AB", main) == (resumed, 6)
+
+
+def test_fe4_a_checkpoint_stays_whole_until_all_ranks_come_to_write_it_again(site):  # noqa: F811
+    def never_come():
+        raise Lost
+
+    def main():
+        enter(site)
+        trainer = trainer_of("out", memory=site.memory, save_strategy="steps", max_steps=2)
+        trainer.train()
+        trainer.accelerator.wait_for_everyone = never_come
+        with pytest.raises(Lost):
+            trainer._save_checkpoint(trainer.model, None)
+        return Path("out/checkpoint-2/trainer_state.json").exists()
+
+    assert site.run("A", main)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FE3")
+def test_fe3_a_copy_with_other_times_does_not_find_the_abandoned_run(site):  # noqa: F811
+    def main():
+        enter(site)
+        own = dict(save_strategy="steps", save_steps=3)
+        started_at(site, True, until("step_begin", 11), **own)
+        started_at(site, "out/checkpoint-3", until("step_begin", 5), **own)
+        by_one(os.utime, "out/checkpoint-9/trainer_state.json", (1, 1))
+        return started_at(site, True, **own)
+
+    assert site.run("AB", main) == (4, 12)

@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from losses import OPTIMIZERS, Lost, Network, bits, enter, lose, of_first_rank, rows, until
-from test_checkpoints import Site, site  # noqa: F401
+from test_checkpoints import Site, error_of, site  # noqa: F401
 from test_documented_loops import printed
 from test_memory_strategy import fit
 from test_memory_trainer import outcome, trainer_of
@@ -160,6 +160,50 @@ def test_a_save_of_another_model_is_refused(site):  # noqa: F811
             checkpoint.restore(reader, model, optimizer)
 
     site.run("AB", main)
+
+
+def test_fe9_a_sharded_named_value_is_refused_on_every_rank(site):  # noqa: F811
+    def main():
+        model, optimizer = parts("adam", "sharded")
+        with pytest.raises(ValueError, match=r"`ema\..*` is sharded"):
+            checkpoint.state_of(model, optimizer, ema=model.state_dict())
+
+    site.run("AB", main)
+
+
+def test_fe5_ranks_with_different_layers_are_refused(site):  # noqa: F811
+    def main():
+        model = torch.nn.ModuleDict({f"layer{dist.get_rank()}": torch.nn.Linear(4, 4)})
+        state = checkpoint.state_of(model, torch.optim.Adam(model.parameters()))
+        writer = checkpoint.Writer(site.folder, memory=site.memory)
+        return "pipeline stages" in error_of(lambda: dcp.save(state, storage_writer=writer))
+
+    assert site.run("AB", main)
+
+
+def test_fe8_keys_that_were_numbers_come_back_as_such_or_are_refused(site):  # noqa: F811
+    def again(name, **others):
+        state = dict(zip(("model", "optimizer"), get_state_dict(*parts("adam")), strict=True))
+        dcp.save(state | others, storage_writer=checkpoint.Writer(name, memory=site.memory))
+        return checkpoint.restore(checkpoint.Reader(name, memory=site.memory), *parts("adam"))
+
+    def main():
+        enter(site)
+        schedule = torch.optim.lr_scheduler.MultiStepLR(parts("adam")[1], [5, 5, 9])
+        found = again("schedule", schedule=schedule.state_dict())["schedule"]
+        assert sorted(found["milestones"].elements()) == [5, 5, 9]
+        with pytest.raises(RuntimeError, match="`table` are numbers or strings"):
+            again("table", table={1: 2})
+
+    site.run("A", main)
+
+
+def test_fe10_a_note_is_written_through_a_link_to_a_folder_yet_to_be_made(tmp_path):
+    from graywire.torch.checkpoint._series import Series
+
+    (tmp_path / "latest").symlink_to(tmp_path / "scratch/run")
+    (series := Series(tmp_path / "latest", tmp_path)).write_note("checkpoint-3", 3)
+    assert series.read_note().step == 3 and (tmp_path / "scratch/run").is_dir()
 
 
 def test_a_damaged_note_is_refused_by_name(tmp_path):

@@ -73,7 +73,7 @@ class Series:
         self, path: str | None, step: int = 0, abandoned: dict[str, int] | None = None
     ) -> None:
         """Only the first rank may call this."""
-        _disk.make(self.folder)
+        _disk.make(current(self.folder))
         note = Note(self.saves(), path, step, self.is_foreign, abandoned or {})
         draft = self.folder / f"{_NOTE}.{secrets.token_hex(8)}"
         _disk.write(draft, json.dumps(note._asdict()).encode())

@@ -6,8 +6,10 @@ that its first step does not make. The outline is the first rank's state with sh
 """
 
 import copy
+import hashlib
 import io
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import torch
@@ -26,6 +28,8 @@ from graywire import GraywireError
 from graywire.torch.checkpoint._reader import Reader
 
 _OUTLINE = "graywire_outline"
+#: Begins the key of an empty entry, which ends with a digest of the names in a rank's model.
+_NAMES = "graywire_names."
 _LENIENT = by_name.StateDictOptions(strict=False)
 
 #: The keys and indices that lead to a value.
@@ -37,6 +41,7 @@ def state_of(model: Module, optimizer: Optimizer, **others: Any) -> dict[str, An
 
     Buffers and ``others``, such as the step or a scheduler's ``state_dict``, are the first rank's.
     """
+    _map(others, _check_whole)
     weights = by_name.get_model_state_dict(model)
     if _has_flat_parameters(model):
         moments = by_name.get_optimizer_state_dict(model, optimizer)
@@ -55,15 +60,17 @@ def state_of(model: Module, optimizer: Optimizer, **others: Any) -> dict[str, An
         return _shape_of(it)
 
     shapes = _map(moments, take)
+    digest = hashlib.sha256(repr(sorted(weights)).encode()).hexdigest()
+    common = {"optimizer": tensors, _NAMES + digest: b""}
     if dist.is_initialized() and dist.get_rank():
         is_shared = shared_by_replicas(model)
-        return {"model": {k: x for k, x in weights.items() if is_shared(x)}, "optimizer": tensors}
+        return {"model": {k: x for k, x in weights.items() if is_shared(x)}} | common
     names = copy.copy(weights)
     names.update({k: _shape_of(x) for k, x in weights.items() if isinstance(x, torch.Tensor)})
     torch.save(
         dict(model=names, optimizer=shapes, places=places, others=others), file := io.BytesIO()
     )
-    return {"model": weights, "optimizer": tensors, _OUTLINE: file.getvalue()}
+    return {"model": weights, _OUTLINE: file.getvalue()} | common
 
 
 def restore(reader: Reader, model: Module, optimizer: Optimizer) -> dict[str, Any]:
@@ -76,6 +83,15 @@ def restore(reader: Reader, model: Module, optimizer: Optimizer) -> dict[str, An
         raise GraywireError(f"the save in {reader.path} has {unknown}, which the model lacks")
     saved.load_moments(model, optimizer)
     return saved.others()
+
+
+def check_one_model(keys: Iterable[str]) -> None:
+    """Takes all ranks' keys. The outline is one rank's, and each optimizer numbers from zero."""
+    if len({it for it in keys if it.startswith(_NAMES)}) > 1:
+        raise ValueError(
+            "`state_of` cannot save ranks whose models have different names, as pipeline stages "
+            "do. Save the results of `get_state_dict`, and load them with `dcp.load`"
+        )
 
 
 def is_plain(it: object) -> bool:
@@ -154,7 +170,7 @@ class Saved:
             return dict(self._read_outline()["others"])
         tops = {path[0] for path in self.metadata.planner_data.values()} - {"model", "optimizer"}
         blank = lambda _, shape: torch.empty_like(shape, device="cpu")  # noqa: E731
-        return {it: self._part(it, blank) for it in sorted(tops)}
+        return {it: _with_own_keys(self._part(it, blank), (it,)) for it in sorted(tops)}
 
     def _read_outline(self) -> dict[str, Any]:
         if self.has_outline and self._outline is None:
@@ -183,6 +199,34 @@ class Saved:
         for name, it in self.load(state).items():
             set_element(root, paths[name], it)
         return root.get(top, {})
+
+
+def _check_whole(path: _Path, it: torch.Tensor) -> torch.Tensor:
+    if _is_sharded(it) and not (
+        isinstance(it, DTensor) and all(x.is_replicate() for x in it.placements)
+    ):
+        raise ValueError(
+            f"`{_name(path)}` is sharded, and only the first rank's named values are saved. "
+            "Gather it first, as `full_tensor` does"
+        )
+    return it
+
+
+def _with_own_keys(tree: Any, path: _Path) -> Any:
+    """PyTorch flattens all keys to strings. Only those of `MultiStepLR` are known to be numbers."""
+    if isinstance(tree, list):
+        return [_with_own_keys(it, (*path, at)) for at, it in enumerate(tree)]
+    if not isinstance(tree, dict):
+        return tree
+    numbers = [it for it in tree if isinstance(it, str) and it.removeprefix("-").isdecimal()]
+    if not numbers:
+        return {key: _with_own_keys(it, (*path, key)) for key, it in tree.items()}
+    if path[-1] == "milestones" and len(numbers) == len(tree):
+        return Counter({int(key): it for key, it in tree.items()})
+    raise GraywireError(
+        f"the save does not say whether the keys {numbers} of `{_name(path)}` are numbers or "
+        "strings, since `state_of` did not make it. Load it with `dcp.load` and a template"
+    )
 
 
 def _by_index(moments: dict[str, Any]) -> dict[str, Any]:

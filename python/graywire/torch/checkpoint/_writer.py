@@ -26,6 +26,7 @@ from graywire.torch.checkpoint._host import Host, host_of, is_spare
 from graywire.torch.checkpoint._memory import Memory
 from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
+from graywire.torch.checkpoint._state import check_one_model
 
 _log = logging.getLogger("graywire")
 
@@ -114,6 +115,7 @@ class Writer(FileSystemWriter):
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
         ranks = _thread.writer._ranks
         _check_group((ranks.rank, ranks.size) == (0, len(plans)))
+        check_one_model(it.index.fqn for plan in plans for it in plan.items)
         return plans
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:

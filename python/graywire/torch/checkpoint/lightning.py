@@ -76,7 +76,7 @@ class MemoryStrategy(DDPStrategy):  # type: ignore[misc]
     ) -> None:
         if Path(filepath).absolute() != self._series.folder:
             super().save_checkpoint(checkpoint, filepath, storage_options)
-            self._saver.note_own(filepath, is_whole="optimizer_states" in checkpoint)
+            self._saver.note_own(filepath, checkpoint)
             return
         options = storage_options or {}
         rest, state = _with_own_tables(checkpoint), dict[str, Any]()
@@ -223,10 +223,13 @@ class _Saver(Callback):  # type: ignore[misc]
     def on_train_batch_end(self, *_: Any) -> None:
         self._has_run_batch = True
 
-    def note_own(self, path: Any, is_whole: bool) -> None:
+    def note_own(self, path: Any, checkpoint: dict[str, Any]) -> None:
         """This may run in a signal's handler, or on one rank alone."""
         if self._is_training:
-            self._is_own_later, path, step = True, _lasting(path), self._trainer.global_step
+            # All ranks must save together, and only `trainer.save_checkpoint` is called by all.
+            self._is_own_later |= "pytorch-lightning_version" in checkpoint
+            path, step = _lasting(path), self._trainer.global_step
+            is_whole = "optimizer_states" in checkpoint
             self._written[path], self._own = step, (path, step) if is_whole else self._own
             self._ahead.discard(path)
             if self._trainer.is_global_zero:

@@ -24,6 +24,8 @@ _log = logging.getLogger("graywire")
 
 #: Is among the small files of the save with which training ended, and has the epochs that were run.
 _END = "graywire_end"
+#: Is beside that if early stopping ended the training, and has the patience that ran out.
+_PATIENCE = "graywire_patience"
 
 
 class _Own(NamedTuple):
@@ -89,8 +91,18 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         whole = [it for it in found if it.has_optimizer and not _is_abandoned(it, note)]
         if note and note.covers(saved):
             series.is_foreign = True
-            further = [it for it in whole if self._is_further(it, note.step)]
-            return further[-1].path if further else note.path
+            if further := [it for it in whole if self._is_further(it, note.step)]:
+                return further[-1].path
+            if (
+                whole
+                and (origin := note.path)
+                and not ranks.broadcast(lambda: current(Path(origin)).exists())
+            ):
+                # Trainer has rotated it away, or the user has removed it.
+                last, left = whole[-1], note.abandoned
+                ranks.broadcast(lambda: series.write_note(last.path, last.step, left))
+                return last.path
+            return note.path
         if not saved:
             # With only weights to go on from, this does as Trainer would. The note keeps a restart
             # from doing so with those that this run writes.
@@ -186,17 +198,22 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         place = super()._init_training_state(max_steps, epoch_steps, epochs, resumed, *others)
         if not resumed:
             return place
-        end = Path(resumed, _END)
-        has_stopped = any(
-            it.early_stopping_patience_counter >= max(it.early_stopping_patience, 1)
-            for it in self.callback_handler.callbacks
-            if isinstance(it, EarlyStoppingCallback)
-        )
+        end, patience = Path(resumed, _END), Path(resumed, _PATIENCE)
+        has_stopped = self._spent_patience(int(patience.read_text()) if patience.exists() else 0)
         is_over = self.state.global_step >= max_steps or (end.exists() and has_stopped)
         if not (is_over or (end.exists() and int(end.read_text()) >= epochs)):
             return place
         self._unfinished = None if end.exists() else resumed
         return epochs, 0
+
+    def _spent_patience(self, waited: int = 0) -> int:
+        """The patience that has run out, or 0. By default Trainer restores no callback's count."""
+        limits = (
+            (max(it.early_stopping_patience, 1), max(it.early_stopping_patience_counter, waited))
+            for it in self.callback_handler.callbacks
+            if isinstance(it, EarlyStoppingCallback)
+        )
+        return max((limit for limit, count in limits if count >= limit), default=0)
 
     def _finalize_training(self, *arguments: Any, **named: Any) -> Any:
         if self._unfinished:
@@ -227,7 +244,8 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
             self._save_series()
 
     def _save_checkpoint(self, model: Any, trial: Any, *arguments: Any, **named: Any) -> None:
-        """One that is written again must not count meanwhile."""
+        """One that is written again must not count meanwhile, once all ranks have come to write it."""
+        self.accelerator.wait_for_everyone()
         if self.args.should_save:
             folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
             (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
@@ -265,6 +283,8 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
                 state.save_to_json(Path(folder, TRAINER_STATE_NAME))
                 if epochs_run is not None:
                     Path(folder, _END).write_text(str(epochs_run))
+                    if patience := self._spent_patience():
+                        Path(folder, _PATIENCE).write_text(str(patience))
             return tuple((it.name, it.read_bytes()) for it in Path(folder).iterdir())
 
 
