@@ -37,6 +37,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [FB9: After a cable bounces, a gray uplink is never left](FB9-after-a-cable-bounces-a-gray-uplink-is-never-left.md).
 - [FC9: `ordered` sums end a DDP with `static_graph` at its first fault](FC9-ordered-sums-end-a-static-graph.md).
 - [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
+- [FE3: A copied folder goes back to the run that was left](FE3-a-copied-folder-goes-back-to-the-run-that-was-left.md).
 - [FF4: Lifelines stay on idle rails that have died](FF4-lifelines-stay-on-idle-rails-that-have-died.md).
 - [GL1: A cable that is out at the start slows the job for good](GL1-a-cable-that-is-out-at-the-start-slows-the-job-for-good.md).
 - [GL2: A leaf that is off at the start hides a deaf link](GL2-a-leaf-that-is-off-at-the-start-hides-a-dead-link.md).
@@ -360,6 +361,14 @@ how it was fixed, which test shows it and what the fix cost.
 - [FD7: A label outlives its job if the default group is another backend's](FD7-a-label-outlives-another-backends-job.md).
 - [FD10: A copy of a half-made optimizer's state lifts the refusal](FD10-a-half-made-state-is-handed-on.md).
 - [FD11: `recover` resets another thread's FSDP2 in mid-pass](FD11-recover-resets-another-threads-fsdp2.md).
+- [FE1: A restart asks for a checkpoint that is gone (also FE6)](FE1-a-restart-asks-for-a-checkpoint-that-is-gone.md).
+- [FE2: A checkpoint of one rank ends a Lightning run](FE2-a-checkpoint-of-one-rank-ends-a-lightning-run.md).
+- [FE4: A failed just-in-time checkpoint spoils the last whole one](FE4-a-failed-just-in-time-checkpoint-spoils-the-last.md).
+- [FE5: `state_of` drops a pipeline stage's optimizer](FE5-state-of-drops-a-pipeline-stages-optimizer.md).
+- [FE7: A run that stopped early trains on](FE7-a-run-that-stopped-early-trains-on.md).
+- [FE8: `restore` spoils a schedule that c39960d5 saved](FE8-restore-spoils-a-schedule-that-c39960d5-saved.md).
+- [FE9: `state_of` gives every rank the first rank's shard](FE9-state-of-gives-every-rank-the-first-ranks-shard.md).
+- [FE10: A link to a folder that is yet to be made is refused](FE10-a-link-to-a-folder-yet-to-be-made-is-refused.md).
 - [FF1: An aborted job's close waits for the deadline](FF1-an-aborted-jobs-close-waits-for-the-deadline.md).
 - [FF2: A route that is chosen by port is taken for none](FF2-a-route-by-port-is-taken-for-none.md).
 - [FF3: A connect that must find its rail takes seconds](FF3-a-connect-across-rails-takes-seconds.md).
