@@ -2200,7 +2200,7 @@ Someone who made none of these changes read every hunk that removes or alters a 
 
 ## With the fixes of wrong answers and losses since c39960d5
 
-Testers who wrote none of these changes ruled on them, but for the last table.
+Testers who wrote none of these changes ruled on them, and on the last table by reading alone.
 
 | Change | Ruling |
 |---|---|
@@ -2215,13 +2215,13 @@ Testers who wrote none of these changes ruled on them, but for the last table.
 | `test_stored_snapshots_open_whole` allows empty notes | Looser, with cause. Any piece or directory still fails it |
 | `virtual_run.py`'s model of saves | As strict on loss. **It no longer shows that a drain's load is from memory** |
 | The outside check's enders suppress errors of `close` | **Slightly looser:** it hides any error of Graywire's there |
-| Two seeds of the adapters' new tests were dropped | **Looser.** The tester found that both pass |
+| Two seeds of the adapters' new tests were dropped | **Looser.** The tester found that both pass, and they are back |
 
-| Change with no second reader yet | Why |
+| Later change | Why, and the ruling |
 |---|---|
-| `test_a_transfer_whose_recovery_times_out_breaks_its_stream` and `a_recovery_that_has_timed_out_fences_nobody_after_a_shrink` retry in place | By default that timeout now calls for a step. Their assertions are the same |
-| `so_does_a_job_that_grows_whole_after_all_its_first_processes_have_ended` expects a mismatch at the regrowth | NA1's rule |
-| `test_half_steps.py` expects a refusal of an optimizer that wrote nothing | FD6 |
-| The fabric's rig passes `--uplinks withdraw`, and looks for `proto redirect` | The default and the protocol have changed |
-| The static node's login; `a_script_that_starts_all_the_ranks_...` | Rewritten for FA5's and FA6's rule |
-| NCCL's ranks run with `-u` | One test passed only where `PYTHONUNBUFFERED` was set |
+| `test_a_transfer_whose_recovery_times_out_breaks_its_stream` and `a_recovery_that_has_timed_out_fences_nobody_after_a_shrink` retry in place | By default that timeout now calls for a step. Their assertions are the same. **Looser:** they no longer cover the default |
+| `so_does_a_job_that_grows_whole_after_all_its_first_processes_have_ended` expects a mismatch at the regrowth | NA1's rule. Stricter |
+| `test_half_steps.py` expects a refusal of an optimizer that wrote nothing | FD6. Stricter on safety |
+| The fabric's rig passes `--uplinks withdraw`, and looks for `proto redirect` | The default and the protocol have changed. As strict |
+| The static node's login; `a_script_that_starts_all_the_ranks_...` | Rewritten for FA5's and FA6's rule. Stricter |
+| NCCL's ranks run with `-u` | One test passed only where `PYTHONUNBUFFERED` was set. As strict |

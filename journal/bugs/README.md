@@ -39,6 +39,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
 - [FE3: A copied folder goes back to the run that was left](FE3-a-copied-folder-goes-back-to-the-run-that-was-left.md).
 - [FF4: Lifelines stay on idle rails that have died](FF4-lifelines-stay-on-idle-rails-that-have-died.md).
+- [FG1: Some of DDP's old graphs carry no mark](FG1-some-old-graphs-carry-no-mark.md).
+- [FG2: An optimizer whose step was cut short gives no template to load into](FG2-a-refused-optimizer-gives-no-template.md).
+- [FG3: A step that fails after its closure is taken twice](FG3-a-step-that-fails-after-its-closure-is-spared.md).
+- [FG4: A seed that a preloaded module draws is shared by all ranks](FG4-a-seed-that-an-import-draws-is-shared.md).
 - [GL1: A cable that is out at the start slows the job for good](GL1-a-cable-that-is-out-at-the-start-slows-the-job-for-good.md).
 - [GL2: A leaf that is off at the start hides a deaf link](GL2-a-leaf-that-is-off-at-the-start-hides-a-dead-link.md).
 - [GL3: A NIC that is listed by its address never returns](GL3-a-nic-that-is-listed-by-its-address-never-returns.md).
