@@ -51,7 +51,7 @@ class Trial:
             (it["dst"], it.get("protocol")): {hop["dev"] for hop in it.get("nexthops", [it])}
             for it in routes
         }
-        detours = {to: kept for (to, protocol), kept in ports.items() if protocol == "zebra"}
+        detours = {to: kept for (to, protocol), kept in ports.items() if protocol == "redirect"}
         return {it for to, kept in detours.items() for it in ports.get((to, "bgp"), kept) - kept}
 
     def hops(self) -> list[set[str]]:

@@ -249,3 +249,53 @@ for _ in range(2):
         graywire.torch.recover(0)
 """
     assert "twice" in subprocess.check_output([sys.executable, "-c", script], text=True)
+
+
+def is_refused(action):
+    try:
+        action()
+    except graywire.GraywireError:
+        return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG1")
+def test_known_issue_fg1_an_old_graph_is_refused_whatever_the_model_returns(job):
+    class Policy(torch.nn.Linear):
+        def forward(self, inputs):
+            return torch.distributions.Normal(super().forward(inputs), 1)
+
+    def main():
+        init()
+        old = DistributedDataParallel(Policy(1, 1))(torch.ones(1)).mean.sum()
+        graywire.torch.recover(0)
+        return is_refused(old.backward)
+
+    job.size = 2
+    assert all(job.run(main))
+
+
+def cut_short(*closure):
+    init()
+    optimizer = Stealthy(layers().parameters(), lr=1)
+    dist.barrier()
+    graywire.torch.abandon()
+    assert is_refused(lambda: optimizer.step(*closure))
+    graywire.torch.recover(0)
+    return optimizer
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG2")
+def test_known_issue_fg2_an_update_that_was_cut_short_gives_a_template_to_load_into(job):
+    def main():
+        optimizer = cut_short()
+        return is_refused(optimizer.state_dict)
+
+    job.size = 2
+    assert not any(job.run(main))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG3")
+def test_known_issue_fg3_an_update_that_fails_outside_its_closure_is_refused(job):
+    job.size = 2
+    assert all(job.run(lambda: is_refused(cut_short(lambda: None).step)))

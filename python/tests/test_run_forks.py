@@ -102,3 +102,13 @@ def test_numpy_keeps_to_one_thread_in_each_of_several_ranks(observed):
 
 def test_a_lone_launchers_store_listens_only_on_the_loopback(observed):
     assert [listeners for _, listeners in observed] == [["0100007F"]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG4")
+def test_known_issue_fg4_a_seed_that_an_import_draws_differs_between_ranks(tmp_path):
+    (tmp_path / "drawn.py").write_text(
+        "import random\nvalue = random.Random(random.random()).random"
+    )
+    launch(tmp_path, JOB, "--preload=drawn", arguments=["drawn"])
+    first, second = results(tmp_path)
+    assert first[0] != second[0]
