@@ -21,7 +21,7 @@ const LEAST_SOCKET_FRAMES: usize = 16;
 /// A few seconds of packets, as in front of a virtual machine.
 const HOST_QUEUE: u32 = 100_000;
 /// The keys that only plain switches take.
-const DIRECT_KEYS: [&str; 9] = [
+const DIRECT_KEYS: [&str; 10] = [
     "subnets",
     "ecn",
     "socket_bytes",
@@ -29,6 +29,7 @@ const DIRECT_KEYS: [&str; 9] = [
     "packet_time",
     "host_queue",
     "hosts",
+    "tunnel",
     "store_time",
     "spare_core_percent",
 ];
@@ -90,10 +91,24 @@ pub struct Direct {
     /// kernel, which is then a bottleneck that no one of them can measure.
     #[serde(default)]
     pub hosts: Option<u32>,
+    /// What one packet holds, if the queue is a tunnel's. A frame then never joins a packet that is
+    /// already waiting, so every repeat has its price. It is `None` so that older files mean what they did.
+    #[serde(default)]
+    pub tunnel: Option<Tunnel>,
     /// How long the store takes to tell one client of new entries, or to take one from it. It is
     /// zero for the same reason as `packet_time`, and is to be set with it.
     #[serde(default)]
     pub store_time: Duration,
+}
+
+/// The most that a tunnel carries as one packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tunnel {
+    /// A full frame, or small ones that share a datagram.
+    Frames,
+    /// The 64 KiB of one call of segmentation offload.
+    Trains,
 }
 
 /// How the NICs of an ordinary network are addressed.
@@ -197,6 +212,7 @@ fn read_direct(
         packet_time: cost("packet_time")?,
         host_queue: keys.whole("host_queue", 1..=1 << 24)?.unwrap_or(HOST_QUEUE),
         hosts: keys.whole("hosts", 1..=1 << 16)?,
+        tunnel: keys.choice("tunnel")?,
         store_time: cost("store_time")?,
         subnets: keys.choice("subnets")?.unwrap_or_default(),
         ecn: keys.choice("ecn")?.unwrap_or_default(),

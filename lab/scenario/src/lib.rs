@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use document::Document;
 pub use document::Error;
 pub use event::{Event, Kind, Milestone, When};
-pub use fabric::{Direct, Fabric, Subnets};
+pub use fabric::{Direct, Fabric, Subnets, Tunnel};
 pub use graywire_link::{Effect, SwitchId};
 pub use graywire_wire::Scale;
 pub use job::{Detection, Job, Tensor, UNTIMED_STEPS};

@@ -1,6 +1,7 @@
 //! How each step of a scenario in direct mode ended, and what it asked of the busiest rank, the
 //! servers and the store: `traffic FILE PART[,PART...] [KEY=VALUE...]`. Each part is counted by
-//! itself, and is the time at which it ends, or `shrink`. See `docs/internals/clusters.md`.
+//! itself, and is the time at which it ends, or `shrink`. Behind a `tunnel`, ranks send trains. See
+//! `docs/internals/clusters.md`.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -17,7 +18,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let parts = words.next().ok_or("until when?")?;
     let scenario =
         Scenario::load(path.as_ref(), &Options { set: words.collect(), ..Options::default() })?;
-    let mut load = Load::new(&scenario)?;
+    let has_tunnel = scenario.fabric.direct.is_some_and(|it| it.tunnel.is_some());
+    let mut load = if has_tunnel { Load::as_shipped(&scenario) } else { Load::new(&scenario) }?;
     for part in parts.split(',') {
         if part == "shrink" {
             let (shrunk, traffic) = load.shrink()?;
@@ -65,6 +67,7 @@ fn describe(scenario: &Scenario, traffic: &Traffic) {
         "  {} frames found a queue full; the store moved {} bytes",
         traffic.dropped_frames, traffic.store_bytes
     );
+    println!("  {:?}; the longest wait was {:.3?}", traffic.sent, traffic.worst_wait);
     if let Some(event) = scenario.events.first()
         && let [Target::Server(server)] = event.targets[..]
     {

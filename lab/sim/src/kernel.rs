@@ -5,18 +5,21 @@
 //! as they are one datagram, or one call of segmentation offload.
 //!
 //! Servers that are guests of one host share the queue. Each learns of the others' packets when a
-//! round ends. A host's tunnel has no offload, so there each probe is a packet.
+//! round ends. There each probe is a packet. In a `tunnel`, frames are one packet only if they come
+//! together, so a repeat never joins a packet that is still waiting.
 
 use std::time::Duration;
 
 use graywire_engine::NicMap;
-use graywire_scenario::Direct;
+use graywire_scenario::{Direct, Fabric, Tunnel};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{FrameKind, Time};
 
 use crate::batch::{Batch, Duplex};
 use crate::host::Host;
 use crate::ports::{self, Ends};
 use crate::sockets::Cargo;
+use crate::traffic::Packets;
 
 /// The most that one datagram holds.
 const PACKET_BYTES: usize = 64 << 10;
@@ -29,6 +32,8 @@ pub(crate) struct Kernel {
     pub sent_to: Vec<u32>,
     /// How many frames each rank has sent and been sent, but for the detector's probes.
     pub frames: Vec<u64>,
+    /// What it has sent, since that was last taken.
+    pub sent: Packets,
 }
 
 #[derive(Default)]
@@ -44,13 +49,20 @@ struct Nic {
 struct Packet {
     ends: Ends,
     bytes: usize,
+    /// When its latest frame came.
+    grown_at: Time,
     /// When it leaves the queue.
     done_at: Time,
 }
 
 struct Queue {
     packet_time: Duration,
+    packet_bytes: usize,
+    /// The longest gap between two frames of one packet.
+    longest_gap: Duration,
     longest_wait: Duration,
+    /// The longest that a packet has waited, since that was last taken.
+    worst_wait: Duration,
     free_at: Time,
     /// For a guest, the time that its packets have taken in this round.
     taken: Option<Duration>,
@@ -68,9 +80,11 @@ impl Queue {
     ) -> (Option<Time>, bool) {
         let is_apart = self.taken.is_some() && is_probe(frame);
         let bytes = if is_apart { PACKET_BYTES } else { frame.len() };
-        let is_open = latest.done_at >= at && latest.done_at <= at + self.longest_wait;
-        if latest.ends == ends && is_open && latest.bytes + bytes <= PACKET_BYTES {
-            latest.bytes += bytes;
+        let is_open = latest.done_at >= at
+            && latest.done_at <= at + self.longest_wait
+            && at - latest.grown_at <= self.longest_gap;
+        if latest.ends == ends && is_open && latest.bytes + bytes <= self.packet_bytes {
+            (latest.bytes, latest.grown_at) = (latest.bytes + bytes, at);
             return (Some(latest.done_at), false);
         }
         let done_at = match self.packet_time {
@@ -82,18 +96,32 @@ impl Queue {
             time => self.free_at.max(at) + time,
         };
         self.taken.iter_mut().for_each(|it| *it += self.packet_time);
-        (self.free_at, *latest) = (done_at, Packet { ends, bytes, done_at });
+        self.worst_wait = self.worst_wait.max(done_at - at);
+        (self.free_at, *latest) = (done_at, Packet { ends, bytes, grown_at: at, done_at });
         (Some(done_at), true)
     }
 }
 
 impl Kernel {
-    pub fn new(direct: &Direct, nics: u32, has_trains: bool) -> Self {
-        let (packet_time, free_at) = (direct.packet_time, Time::ZERO);
-        let longest_wait = packet_time * direct.host_queue;
-        let taken = direct.hosts.map(|_| Duration::ZERO);
+    pub fn new(fabric: &Fabric, direct: &Direct, has_trains: bool) -> Self {
+        let (nics, frame_bytes) = (fabric.topology.nics, fabric.frame_bytes + MAX_OVERHEAD_BYTES);
+        let has_offload = direct.tunnel != Some(Tunnel::Frames);
+        let queue = Queue {
+            packet_time: direct.packet_time,
+            packet_bytes: if has_offload { PACKET_BYTES } else { frame_bytes },
+            // The wire spreads a packet's frames, and may put another sender's between them.
+            longest_gap: direct
+                .tunnel
+                .map_or(Duration::MAX, |_| fabric.nic_rate.time_for(PACKET_BYTES)),
+            longest_wait: direct.packet_time * direct.host_queue,
+            worst_wait: Duration::ZERO,
+            free_at: Time::ZERO,
+            taken: direct.hosts.map(|_| Duration::ZERO),
+            dropped_frames: 0,
+        };
         Self {
-            queue: Queue { packet_time, longest_wait, free_at, taken, dropped_frames: 0 },
+            queue,
+            sent: Packets::default(),
             nics: (0..nics).map(|_| Nic::default()).collect(),
             has_trains,
             sent_to: Vec::new(),
@@ -107,6 +135,11 @@ impl Kernel {
 
     pub fn dropped_frames(&self) -> u64 {
         self.queue.dropped_frames
+    }
+
+    /// The longest that a packet has waited since this was last asked.
+    pub fn take_worst_wait(&mut self) -> Duration {
+        std::mem::take(&mut self.queue.worst_wait)
     }
 
     /// When a frame next leaves the queue.
@@ -155,6 +188,7 @@ impl Kernel {
                 let (at, is_first) = self.queue.admit(at, ends, entry, &mut nic.latest[1]);
                 self.frames[place] += u64::from(!is_probe(entry));
                 self.sent_to.extend(is_first.then(|| map.nics().server_of(to)));
+                self.sent.count(entry, is_first);
                 at.into_iter().for_each(|at| nic.queued.outbound.push(at, bytes));
             }
             socket.outbound.clear();

@@ -60,7 +60,7 @@ use room::check_memory;
 pub use room::{fit, model, timed_model};
 use setup::Setup;
 pub use threading::Bulk;
-pub use traffic::Traffic;
+pub use traffic::{Packets, Traffic};
 use world::World;
 
 /// Simulates `scenario`.
@@ -79,13 +79,17 @@ pub fn run_watched(
 }
 
 fn new_world(scenario: &Scenario) -> Result<World, Error> {
+    check_fit(scenario)?;
+    Ok(World::new(Setup::new(scenario, &[]))?)
+}
+
+fn check_fit(scenario: &Scenario) -> Result<(), Error> {
     if scenario.fabric.direct.is_some()
         && (scenario.scale != Scale::FULL || scenario.charges_computing)
     {
         return Err(Error::NoModel);
     }
-    check_memory(scenario, 1)?;
-    Ok(World::new(Setup::new(scenario, &[]))?)
+    check_memory(scenario, 1)
 }
 
 fn run_on(world: &mut World, progress: &(dyn Fn(u64) + Sync)) -> Result<(), Error> {

@@ -9,8 +9,10 @@ use graywire_wire::{Rank, Time};
 
 use crate::host::Life;
 use crate::process::Input;
+use crate::setup::Setup;
+use crate::threading::{Start, Threading};
 use crate::world::{World, post};
-use crate::{Error, Traffic, new_world, run_on};
+use crate::{Error, Traffic, check_fit, new_world, run_on};
 
 /// A job under observation. Only a scenario with `shared_nics` or a `packet_time` has its frames
 /// and packets counted.
@@ -31,6 +33,21 @@ impl Load {
     /// Starts the job of `scenario`.
     pub fn new(scenario: &Scenario) -> Result<Self, Error> {
         new_world(scenario).map(Self)
+    }
+
+    /// The same, but its ranks do as the library's do on one core each: they send trains, and
+    /// carry their first call in place of planning it.
+    pub fn as_shipped(scenario: &Scenario) -> Result<Self, Error> {
+        check_fit(scenario)?;
+        let threading = Some(Threading {
+            workers: 0,
+            start: Start::Measured,
+            handover: Duration::ZERO,
+            stall_odds: u32::MAX,
+            joins_cargo: true,
+        });
+        let setup = Setup { threading, plans_catch_up: false, ..Setup::new(scenario, &[]) };
+        Ok(Self(World::new(setup)?))
     }
 
     /// Runs until this long after the launch, or until the job is over. Gives the counts since the

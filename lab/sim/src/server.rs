@@ -55,7 +55,8 @@ impl Server {
         let direct = setup.scenario.fabric.direct.filter(needs_kernel);
         Self {
             hosts: (0..nics).map(host).collect(),
-            kernel: direct.map(|it| Kernel::new(&it, nics, setup.threading.is_some())),
+            kernel: direct
+                .map(|it| Kernel::new(&setup.scenario.fabric, &it, setup.threading.is_some())),
             output,
             wake: Time::ZERO,
             housekeeping_tasks_due: Time::NEVER,
