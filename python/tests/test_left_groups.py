@@ -38,7 +38,7 @@ def test_a_reconfigure_ends_the_subgroups_and_keeps_the_timeout(job, tmp_path):
 
 
 def test_a_recovery_does_not_wait_for_a_separate_jobs_callback(job, tmp_path):
-    is_in_callback, has_recovered = fork.Event(), fork.Event()
+    is_chained, is_in_callback, has_recovered = fork.Event(), fork.Event(), fork.Event()
 
     def take(_):
         is_in_callback.set()
@@ -50,8 +50,13 @@ def test_a_recovery_does_not_wait_for_a_separate_jobs_callback(job, tmp_path):
             with graywire.torch.separate_job(key=KEY):
                 side = side_group(dist.FileStore(f"{tmp_path}/side"), rank // 2)
         if rank == 2:
+            # On a future that is already done, `then` would run the callback in its caller's thread.
+            assert is_chained.wait(PATIENCE_S)
             return side.send([torch.ones(1)], 0, 0).wait()
-        taken = side.recv([torch.empty(1)], 1, 0).get_future().then(take) if rank == 0 else None
+        taken = None
+        if rank == 0:
+            taken = side.recv([torch.empty(1)], 1, 0).get_future().then(take)
+            is_chained.set()
         assert is_in_callback.wait(PATIENCE_S)
         graywire.torch.recover(1)
         has_recovered.set()
