@@ -52,6 +52,8 @@ pub enum Watch {
 #[derive(Default)]
 pub(crate) struct Activity {
     pub watch: Watch,
+    /// Whether agents at both ends judge the link, so that it is owed only heartbeats.
+    pub is_watched: bool,
     /// Whether no core is spare, so that the link is owed frames only while it carries payload.
     is_yielding: bool,
     /// When it last did.
