@@ -6,8 +6,8 @@ use graywire_os::tuning::POLL_INTERVAL;
 use graywire_store::{Access, Client};
 use graywire_wire::Rank;
 
-use crate::membership::ROSTER;
 use crate::parts::{IS_CLOSED, number, whole};
+use crate::roster::ROSTER;
 use crate::{Countdown, Turn, encode, launches, roll_call};
 
 /// What the log's entry begins with that closes a part. The turn of the next job follows.

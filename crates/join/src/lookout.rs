@@ -9,8 +9,9 @@ use graywire_settings::{ATTEMPT, PROGRAM, without_word};
 use graywire_store::{Access, Client, Position};
 use graywire_wire::Rank;
 
-use crate::membership::{ROSTER, RankInfo};
+use crate::membership::RankInfo;
 use crate::parts::{self, IS_CLOSED};
+use crate::roster::ROSTER;
 use crate::{Countdown, closing, decode, encode, entry_of, launches, tell_of_uninvited};
 
 const DOING: &str = "looking for the other ranks";

@@ -1,7 +1,8 @@
 //! Who is where in direct mode, and what the network lets them all do.
 //!
 //! If every rank read every other's [`RankInfo`], 4,096 ranks would read 16 million. Instead rank 0
-//! reads them, and publishes one entry of some 20 bytes a rank.
+//! reads them, and publishes a [roster](crate::roster): some 25 bytes a rank, 3 more for each thread,
+//! and each host's addresses and names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -23,14 +24,15 @@ use crate::absence::{self, Absence};
 use crate::cores::Cores;
 use crate::host::Host;
 use crate::presence::Task;
-use crate::{Countdown, Firsts, Turn, decode, encode};
+use crate::roster::{ROSTER, Roster};
+use crate::slots::RankSlot;
+use crate::{Countdown, Firsts, Turn, decode};
 
 /// A first guess, until the transport has measured.
 pub const LINK_DELAY: Duration = Duration::from_micros(25);
 /// A socket must hold this many full frames, so that several senders can have some in flight.
 pub const MIN_QUEUE_FRAMES: usize = 16;
 
-pub const ROSTER: &str = "roster";
 /// Words on who has not arrived, from rank 0 and the heads of the store's tree. Their names go on
 /// with how many have, so that the latest comes last.
 const ABSENCE: &str = "absence/";
@@ -72,8 +74,7 @@ impl RankInfo {
 pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
-    /// When the last of them came.
-    dated: Duration,
+    #[serde(with = "crate::slots")]
     slots: Vec<RankSlot>,
     hosts: Vec<Arc<Host>>,
     pub firsts: Firsts,
@@ -84,32 +85,37 @@ pub struct JobMembership {
     policy: Policy,
 }
 
-#[derive(Serialize, Deserialize)]
-struct RankSlot {
-    /// Of its first process's nonce.
-    mark: u32,
-    contact: Contact,
-    control_port: u16,
-    /// Its place among the job's hosts.
-    host: u32,
-    /// The number of its [set of cores](Cores::set).
-    cores: u32,
-    server: u32,
-}
-
 /// Stands for the ranks with which this one shares memory.
 pub fn server(settings: &Settings) -> u64 {
     settings.server.as_ref().map_or_else(neighbourhood, |name| digest(name.as_bytes()))
 }
 
 impl JobMembership {
-    /// Waits for the job's entry, making it if need be.
+    /// Waits for the job's roster, making it if need be, and checks that `rank_info` fits in.
     pub fn agree(
         store: &Client,
         rank: Rank,
-        size: u32,
+        rank_info: &RankInfo,
         countdown: Countdown,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<(Self, Roster), Error> {
+        let entry = Self::meet(store, rank, rank_info.size, countdown)?;
+        let (roster, body) = Roster::read(store, entry, &format!("rank {rank}"), countdown)?;
+        let membership = Self::parse(&body).and_then(|it| it.admit(rank, rank_info));
+        Ok((membership.map_err(Error::Settings)?, roster))
+    }
+
+    /// Reads the contents of a roster's pages.
+    pub fn parse(body: &[u8]) -> Result<Self, String> {
+        let membership: Self = postcard::from_bytes(body)
+            .map_err(|error| format!("the job's entry in the store makes no sense: {error}"))?;
+        if membership.slots.is_empty() || membership.contacts().any(|it| it.nics.is_empty()) {
+            return Err("a rank has no interface".into());
+        }
+        Ok(membership)
+    }
+
+    /// Returns the roster's first entry.
+    fn meet(store: &Client, rank: Rank, size: u32, countdown: Countdown) -> Result<Vec<u8>, Error> {
         if rank != 0 {
             return Self::wait(store, size, countdown);
         }
@@ -131,22 +137,14 @@ impl JobMembership {
             rank_infos.insert(rank, decode::<RankInfo>(&value, &format!("rank {rank}"), "rank 0"));
         }
         let rank_infos: Result<Vec<_>, _> = rank_infos.into_values().collect();
-        let roster = encode(&rank_infos.and_then(|rank_infos| Self::of(&rank_infos)))?;
-        store.claim(ROSTER, &roster, countdown.rest()).during("waiting for the other ranks")
-    }
-
-    /// Reads the job's entry, and checks that `rank_info` fits in.
-    pub fn read(roster: &[u8], rank: Rank, rank_info: &RankInfo) -> Result<Self, Error> {
-        let membership = decode::<Result<Self, String>>(roster, "the job", &format!("rank {rank}"));
-        membership
-            .and_then(|membership| membership?.admit(rank, rank_info))
-            .map_err(Error::Settings)
-    }
-
-    /// Whether the `other` entry is of a run that began before this `roster`'s.
-    pub fn follows(roster: &[u8], other: &[u8]) -> bool {
-        let dated = |it| Some(decode::<Result<Self, String>>(it, "", "").ok()?.ok()?.dated);
-        dated(other).is_some_and(|it| Some(it) < dated(roster))
+        match rank_infos.and_then(|it| Ok((Self::of(&it)?, it))) {
+            Ok((membership, rank_infos)) => {
+                let dated = rank_infos.iter().map(|it| it.task.dated).max().unwrap_or_default();
+                let body = postcard::to_allocvec(&membership).during("listing the ranks")?;
+                Roster::publish(store, (membership.salt, dated), &body, countdown)
+            }
+            Err(reason) => Roster::refuse(store, reason, countdown),
+        }
     }
 
     /// Whether the job began with this very process as `rank`.
@@ -231,7 +229,6 @@ impl JobMembership {
         let nonces = Vec::from_iter(rank_infos.iter().map(|it| &it.nonce[..]));
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
-            dated: rank_infos.iter().map(|it| it.task.dated).max().unwrap_or_default(),
             slots,
             hosts,
             firsts: Firsts::of(rank_infos.iter().map(|it| it.turn)),
@@ -257,8 +254,6 @@ impl JobMembership {
             ))
         } else if self.libfabric != rank_info.libfabric {
             Err("the job began with another GRAYWIRE_LIBFABRIC".into())
-        } else if self.contacts().any(|it| it.nics.is_empty()) {
-            Err("a rank has no interface".into())
         } else if self.datagram_bytes > rank_info.datagram_bytes {
             Err(format!(
                 "the job's datagrams of {} bytes exceed this rank's MTU",
@@ -391,13 +386,17 @@ impl Contact {
 }
 
 #[cfg(test)]
+mod sizes;
+
+#[cfg(test)]
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::encode;
 
-    fn rank_info(nonce: u8) -> RankInfo {
+    pub(super) fn rank_info(nonce: u8) -> RankInfo {
         let address = SocketAddr::from(([127, 0, 0, 1], 9));
         RankInfo {
             nonce: [nonce; 16],
@@ -476,16 +475,16 @@ mod tests {
 
         #[test]
         fn altered_rank_infos_and_memberships_are_used_or_refused(edits in vec(any::<(usize, u8)>(), 0..4)) {
+            // Past the build's name, since an entry with another is never parsed.
+            let name = encode(&()).unwrap().len();
             let alter = |mut bytes: Vec<u8>| {
-                // Past the build's name, since an entry with another is never parsed.
-                let name = encode(&()).unwrap().len();
                 let length = bytes.len() - name;
                 edits.iter().for_each(|&(at, byte)| bytes[name + at % length] = byte);
                 bytes
             };
             let other = decode(&alter(encode(&rank_info(1)).unwrap()), "", "").unwrap_or(rank_info(1));
             if let Ok(made) = JobMembership::of(&[rank_info(0), other])
-                && let Ok(read) = decode::<JobMembership>(&alter(encode(&made).unwrap()), "", "")
+                && let Ok(read) = JobMembership::parse(&alter(encode(&made).unwrap())[name..])
                 && let Ok(membership) = read.admit(0, &rank_info(0))
             {
                 membership.network().piece_bytes();

@@ -13,7 +13,8 @@ use nix::ifaddrs::getifaddrs;
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use nix::sys::socket::SockaddrStorage;
 
-const MOST_INTERFACES: usize = 64;
+/// A rank that is given more opens only one.
+pub const MOST_INTERFACES: usize = 64;
 
 /// One address of one interface.
 #[derive(Clone, Debug)]

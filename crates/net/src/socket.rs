@@ -82,16 +82,24 @@ impl DatagramSocket {
 
     /// A socket on each of these `addresses`, of which a dead rail's is unspecified. To bind that takes a port on every
     /// interface, which a `range` cannot spare. So it is left unbound, and sends nothing until it has been moved.
+    /// They have the same port where that is free, which keeps the job's roster short.
     pub fn bind_each(
         addresses: impl Iterator<Item = IpAddr>,
         range: Option<&RangeInclusive<u16>>,
     ) -> io::Result<Vec<Self>> {
+        let mut common_port = None;
         let bind = |ip: IpAddr| {
             let socket = match range.filter(|_| ip.is_unspecified()) {
                 Some(range) => {
                     Self { awaited: Some(*range.start()), ..Self::new(open(ip)?.into())? }
                 }
-                None => ports::bind_one(ip, range, Self::bind_freely)?,
+                None => {
+                    let alike = common_port.and_then(|it| Self::bind_freely((ip, it).into()).ok());
+                    let socket =
+                        alike.map_or_else(|| ports::bind_one(ip, range, Self::bind_freely), Ok)?;
+                    common_port = Some(socket.address()?.port());
+                    socket
+                }
             };
             Ok(Self { range: range.cloned(), ..socket })
         };

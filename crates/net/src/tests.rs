@@ -78,3 +78,11 @@ fn a_stock_kernels_lanes_hold_more_than_one_socket_and_all_are_read() {
         address = set.rebind(0, [127, 0, 0, 2].into()).unwrap();
     }
 }
+
+#[test]
+fn a_threads_sockets_have_one_port_where_they_can() {
+    let addresses = [1, 2, 3, 3].map(|it| [127, 9, 9, it].into());
+    let sockets = DatagramSocket::bind_each(addresses.into_iter(), None).unwrap();
+    let ports = Vec::from_iter(sockets.iter().map(|it| it.address().unwrap().port()));
+    assert!(ports[..3] == [ports[0]; 3] && ports[3] != ports[0], "{ports:?}");
+}

@@ -30,8 +30,8 @@ pub use graywire_store::exercise_etcd as etcd;
 pub use job::{insider, stranger};
 pub use machine::machine;
 pub use parsers::{
-    control, datagram, doctor, flight, history, liveness, offer, partial, report, scenario, scrape,
-    settings,
+    control, datagram, doctor, flight, history, liveness, offer, partial, report, roster, scenario,
+    scrape, settings,
 };
 pub use rdma::{queue_pairs, rendezvous};
 pub use status::status;

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use graywire::Settings;
 use graywire::control::{Overview, Question, Vitals};
+use graywire_join::directory::Directory;
+use graywire_join::membership::JobMembership;
+use graywire_join::roster::Roster;
 use graywire_judge::History;
 use graywire_scenario::{Limits, Options, Scenario};
 use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
@@ -102,6 +105,17 @@ pub fn control(input: &[u8]) {
     let _ = postcard::from_bytes::<Question>(input);
     let _ = postcard::from_bytes::<Vitals>(input);
     let _ = postcard::from_bytes::<Overview>(input);
+}
+
+/// The list of a job's ranks, and its first entry. What is read of it is written back alike.
+pub fn roster(input: &[u8]) {
+    Roster::follows(input, &[graywire_join::BUILD.as_bytes(), b"\n", input].concat());
+    let Ok(membership) = JobMembership::parse(input) else { return };
+    drop((membership.network(), membership.layout(), Directory::of(&membership)));
+    assert!(membership.contacts().all(|it| it.workers.iter().all(|on| on.len() == it.nics.len())));
+    let written = postcard::to_allocvec(&membership).expect("it is plain");
+    let again = JobMembership::parse(&written).expect("it was just written");
+    assert!(membership.contacts().eq(again.contacts()) && membership.hosts().eq(again.hosts()));
 }
 
 /// A rank's environment, one `NAME=value` a line.

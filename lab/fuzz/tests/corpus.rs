@@ -49,5 +49,5 @@ macro_rules! corpora {
 }
 
 corpora!(stranger insider datagram partial scenario history control settings store agent session);
-corpora!(scrape liveness offer doctor etcd netlink report flight);
+corpora!(scrape liveness offer doctor etcd netlink report flight roster);
 corpora!(trains views relay queue_pairs rendezvous gnmi port_map machine status);

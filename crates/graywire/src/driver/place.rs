@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use graywire_join::bootstrap::Bootstrap;
 use graywire_join::directory::{Listing, MOVE, MOVES, read_move};
 use graywire_join::lookout::Lookout;
-use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
+use graywire_join::membership::{JobMembership, RankInfo};
+use graywire_join::roster::Roster;
 use graywire_join::{
     ARRIVALS, Countdown, Firsts, Turn, check_build, closing, decode, encode, launches, parts,
     read_uninvited, tell_of_uninvited,
@@ -35,7 +36,7 @@ const GAVE_UP: &[u8] = b"graywire gave up";
 
 /// How a process that has joined its job knows a backup of a history that is over.
 pub const BACKUPS: Screen = Screen {
-    is_earlier_run: JobMembership::follows,
+    is_earlier_run: Roster::follows,
     prefix: ARRIVALS,
     is_earlier_branch: is_dropped_history,
 };
@@ -153,12 +154,11 @@ impl Place {
         let claim = |incarnation| claim(store, Process { rank, incarnation }, rank_info, countdown);
         let (mut own, holders) = claim(0)?;
         let mut ended = Ended::default();
-        let roster = match settings.fabric {
+        let agreed = match settings.fabric {
             Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
-            None => Some(JobMembership::agree(store, rank, size, countdown)?),
+            None => Some(JobMembership::agree(store, rank, rank_info, countdown)?),
         };
-        let membership =
-            roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
+        let (membership, roster) = agreed.unzip();
         if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
             // A store that has kept this process waiting may only just be back, and the others still refilling it.
             std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
@@ -212,7 +212,7 @@ impl Place {
         if own.incarnation > 0 || firsts == Firsts::Unlike {
             rank_info.turn.wait_for_all(store, own, (size, firsts), countdown)?;
         }
-        let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
+        let charter = roster.as_ref().map(Roster::entries).unwrap_or_default();
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
