@@ -83,7 +83,10 @@ pub fn all() -> Vec<Interface> {
 /// An interface may lack an address, as many lose theirs with their carrier, or have vanished with its driver. It is
 /// a dead rail, which keeps its place and has the unspecified address. One at least must have an address.
 pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
-    let (names, turn) = list(settings)?;
+    // To list a machine's interfaces is slow, and waits for a lock that all its ranks share.
+    let here = all();
+    let find = |name: &str| find(&here, name);
+    let (names, turn) = list(settings, &here)?;
     let first = find(&names[turn])?.address;
     let ipv4 = names.iter().filter_map(|it| Some(find(it).ok()?.address)).find(IpAddr::is_ipv4);
     let address = unspecified(ipv4.unwrap_or(first));
@@ -109,7 +112,7 @@ pub fn unspecified(like: IpAddr) -> IpAddr {
     if like.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() }
 }
 
-fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
+fn list(settings: &Settings, here: &[Interface]) -> Result<(Vec<String>, usize), Error> {
     let mut names = settings.interfaces.clone();
     if names.is_empty() {
         names.push(route_to_job(settings)?.to_string());
@@ -117,7 +120,7 @@ fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
     let turn = settings.local_rank.unwrap_or(settings.rank) as usize % names.len();
     // The turn passes to the next that has an address.
     let mut turns = (turn..names.len()).chain(0..turn);
-    let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
+    let turn = turns.find(|&it| find(here, &names[it]).is_ok()).unwrap_or(turn);
     let (own, mut seen) = (names[turn].clone(), BTreeSet::new());
     // Frames can address only so many endpoints. In a larger job each rank opens one, and its peers relay.
     let opens_all = names.len() <= MOST_INTERFACES
@@ -129,17 +132,19 @@ fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
 
 /// All the interfaces in the settings' list.
 pub fn rails(settings: &Settings) -> Vec<Interface> {
-    settings.interfaces.iter().filter_map(|name| find(name).ok()).collect()
+    let here = all();
+    settings.interfaces.iter().filter_map(|name| find(&here, name).ok()).collect()
 }
 
-fn find(wanted: &str) -> Result<Interface, Error> {
+fn find(here: &[Interface], wanted: &str) -> Result<Interface, Error> {
     let address = wanted.parse::<IpAddr>().ok();
-    let found = all().into_iter().find_map(|interface| match address {
+    let found = here.iter().find_map(|interface| match address {
         // All of 127/8 is the loopback's, though it lists one address.
         Some(address) if address.is_loopback() && interface.is_near(address) => {
-            Some(Interface { address, ..interface })
+            Some(Interface { address, ..interface.clone() })
         }
-        _ => (interface.name == wanted || Some(interface.address) == address).then_some(interface),
+        _ => (interface.name == wanted || Some(interface.address) == address)
+            .then(|| interface.clone()),
     });
     found.ok_or_else(|| Error::Settings(format!("no interface with an address is called {wanted}")))
 }
