@@ -15,6 +15,7 @@ pub mod absence;
 pub mod bootstrap;
 mod build;
 pub mod closing;
+mod contact;
 pub mod cores;
 mod countdown;
 pub mod directory;
@@ -43,8 +44,8 @@ use graywire_store::Client;
 use graywire_wire::Rank;
 
 pub use build::{OWN as BUILD, decode, decode_answer, encode};
+pub use contact::Contact;
 pub use countdown::Countdown;
-pub use membership::Contact;
 use membership::RankInfo;
 pub use roll_call::{Firsts, read_uninvited, tell_of_uninvited};
 pub use turn::{Child, Jobs, Tries, Turn};

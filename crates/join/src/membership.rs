@@ -26,7 +26,7 @@ use crate::host::Host;
 use crate::presence::Task;
 use crate::roster::{ROSTER, Roster};
 use crate::slots::RankSlot;
-use crate::{Countdown, Firsts, Turn, decode};
+use crate::{Contact, Countdown, Firsts, Turn, decode};
 
 /// A first guess, until the transport has measured.
 pub const LINK_DELAY: Duration = Duration::from_micros(25);
@@ -355,34 +355,6 @@ fn tell_of(Absence { count, text }: &Absence, store: &Client, size: u32, countdo
 fn number(known: &mut BTreeMap<u64, u32>, label: u64) -> u32 {
     let next = known.len() as u32;
     *known.entry(label).or_insert(next)
-}
-
-/// Where a process can be reached.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contact {
-    /// Its socket on each of its interfaces.
-    pub nics: Vec<SocketAddr>,
-    /// Where it takes liveness connections on the interface that it prefers. The others have the same port.
-    pub liveness_connection: SocketAddr,
-    /// Each worker's port on each of those interfaces.
-    pub workers: Vec<Vec<u16>>,
-}
-
-impl Contact {
-    /// The sockets of its worker of this index.
-    pub fn worker_addresses(&self, worker: usize) -> Vec<SocketAddr> {
-        let ports = self.workers.get(worker).into_iter().flatten();
-        self.nics.iter().zip(ports).map(|(nic, &port)| (nic.ip(), port).into()).collect()
-    }
-
-    /// Where it takes liveness connections on each of its interfaces.
-    pub fn liveness_addresses(&self) -> Vec<SocketAddr> {
-        let at = |nic: &SocketAddr| match nic.ip().is_unspecified() {
-            true => self.liveness_connection,
-            false => (nic.ip(), self.liveness_connection.port()).into(),
-        };
-        self.nics.iter().map(at).collect()
-    }
 }
 
 #[cfg(test)]
