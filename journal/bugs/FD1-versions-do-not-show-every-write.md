@@ -8,6 +8,6 @@
 
 **Cause.** The guard looked only at the parameters' versions.
 
-**Fix.** It refuses any step that was cut short outside a closure. Under `torch.compile` it looks only at PyTorch's distributed optimizers, since looking breaks the graph.
+**Fix.** It refuses any step that was cut short outside a closure. Under `torch.compile` it looks only at PyTorch's distributed optimizers, since looking breaks the graph. [A later rule](../half-steps.md) has replaced this.
 
 **Test.** `python/tests/test_half_steps.py`.

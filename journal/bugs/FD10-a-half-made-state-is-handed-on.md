@@ -8,6 +8,6 @@
 
 **Cause.** Any load passed for a return to a whole state.
 
-**Fix.** Such an optimizer's `state_dict` raises too.
+**Fix.** Such an optimizer's `state_dict` raises too. [A later rule](../half-steps.md) has replaced this.
 
 **Test.** `python/tests/test_half_steps.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** The guard sat on the parameters and the modules, and guessed when to lift itself.
 
-**Fix.** The graph itself is marked, and nothing is put on the user's modules.
+**Fix.** The graph itself is marked, and nothing is put on the user's modules. [A later rule](../half-steps.md) has replaced this.
 
 **Test.** `python/tests/test_half_steps.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** Writes by fused kernels and `.data` cannot be seen, so a step that wrote nothing looks like one that did.
 
-**Fix.** None: a refusal is better than a step that is taken twice. Such an optimizer is spared if it is given a closure, such as `lambda: None`.
+**Fix.** None: a refusal is better than a step that is taken twice. A closure spared it at first, which was [FG3](FG3-a-step-that-fails-after-its-closure-is-spared.md). The call can be made before `step` instead.
 
 **Test.** `python/tests/test_half_steps.py`.

@@ -1,6 +1,6 @@
 # FG1: Some of DDP's old graphs carry no mark
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A tester of the second fix of NB4.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The mark goes on the tensors that DDP finds in the output, and not under `torch.compile`.
 
-**Fix.** None has been tried. `c39960d5` has the bug too.
+**Fix.** Nothing is marked in a forward pass. [The recovery finds every graph that exists](../half-steps.md#old-graphs), and has it raise where it leads to a parameter that a DDP has wrapped.
 
-**Test.** `python/tests/test_half_steps.py`, `test_known_issue_fg1_...`.
+**Test.** `python/tests/test_half_steps.py`, `test_an_old_graph_is_refused_however_it_was_made_and_kept`.
+
+**Cost.** A recovery after a DDP looks through Python's objects, which took 0.1 s for 470,000. An old graph of the bare module is refused too, and so is any with a `torch.autograd.Function`.

@@ -1,6 +1,6 @@
 # FG2: An optimizer whose step was cut short gives no template to load into
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A tester of the second fix of NB5.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Such an optimizer's `state_dict` raises, so that a half-made state is not handed on (FD10).
 
-**Fix.** None has been tried. The guard stays, since the bug that it mends is a wrong answer. A new optimizer can be loaded.
+**Fix.** Its `state_dict` is [a template](../half-steps.md#a-template-that-cannot-be-handed-on), which cannot be saved, sent or loaded until a checkpoint has been read into it. A step with no learning rate is let through, since `get_state_dict` makes one.
 
-**Test.** `python/tests/test_half_steps.py`, `test_known_issue_fg2_...`.
+**Test.** `python/tests/test_half_steps.py`, `test_an_update_that_was_cut_short_gives_a_template_to_load_into`.
+
+**Cost.** None.

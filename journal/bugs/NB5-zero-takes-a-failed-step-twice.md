@@ -8,7 +8,7 @@
 
 **Cause.** The optimizer had updated its shard when its broadcast failed, and `recover` knew only DDP and FSDP.
 
-**Fix.** Hooks note each step's beginning and end. After a recovery, an optimizer whose step was cut short raises until its state is loaded. One that was given a closure and has changed no parameter's version is spared, since Lightning's steps fail there. A first fix went by versions alone, and [missed writes](FD1-versions-do-not-show-every-write.md).
+**Fix.** Hooks note each step's beginning and end. After a recovery, an optimizer whose step was cut short raises until its state is loaded. One that was given a closure and has changed no parameter's version is spared, since Lightning's steps fail there. A first fix went by versions alone, and [missed writes](FD1-versions-do-not-show-every-write.md). [A later rule](../half-steps.md) has replaced this.
 
 **Test.** `python/tests/test_half_steps.py`.
 

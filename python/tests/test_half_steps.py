@@ -1,6 +1,7 @@
 """A step that a recovery has come into is never finished, or repeated, as if it were whole."""
 
 import copy
+import itertools
 import os
 import pickle
 import subprocess
@@ -11,14 +12,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from test_torch_extras import init
 from test_torch_wrappers import can_reset, layers, loss, sharded
 from torch.distributed import fsdp
 from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import SGD
+from torch.utils.checkpoint import checkpoint
 
 import graywire.torch
 
@@ -72,7 +76,25 @@ class Stealthy(SGD):
         dist.barrier()
 
 
+class Wrapping(torch.optim.Optimizer):
+    """It skips its base class's constructor, and so PyTorch runs no hooks for it."""
+
+    def __init__(self, inner):
+        self.inner, self.param_groups = inner, inner.param_groups
+
+    def step(self):
+        self.inner.step()
+        dist.barrier()
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, state):
+        self.inner.load_state_dict(state)
+
+
 OPTIMIZERS = {
+    "wrapping": lambda it: Wrapping(SGD(it, lr=1)),
     "stealthy": lambda it: Stealthy(it, lr=1),
     "fused zero": lambda it: ZeroRedundancyOptimizer(it, SGD, lr=1, fused=True),
     "zero": lambda it: ZeroRedundancyOptimizer(it, SGD, lr=1),
@@ -100,9 +122,19 @@ def test_an_update_that_was_cut_short_is_refused_until_it_is_loaded(job, kind):
             optimizer.step(*[dist.barrier] * (kind == "closure"))
         graywire.torch.recover(0)
         if kind != "closure":
-            for use in optimizer.step, optimizer.state_dict:
-                with pytest.raises(graywire.GraywireError, match="would apply that twice"):
-                    use()
+            with pytest.raises(graywire.GraywireError, match="would apply that twice"):
+                optimizer.step()
+            if "zero" in kind:
+                optimizer.consolidate_state_dict(0)
+            for use in (
+                pickle.dumps,
+                copy.deepcopy,
+                optimizer.load_state_dict,
+                plain.load_state_dict,
+            ):
+                if "zero" not in kind or dist.get_rank() == 0:
+                    with pytest.raises(graywire.GraywireError, match="would apply that twice"):
+                        use(optimizer.state_dict())
             optimizer.load_state_dict(saved)
         optimizer.step()
 
@@ -228,8 +260,7 @@ def test_another_threads_pass_of_an_fsdp2_on_gloo_goes_on_through_a_recovery(job
     assert all(job.run(main))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FD12")
-def test_known_issue_a_scheduler_hides_no_update_that_was_cut_short():
+def test_a_scheduler_hides_no_update_that_was_cut_short():
     script = """
 import torch, torch.distributed as dist, graywire.torch
 from torch.distributed.optim import PostLocalSGDOptimizer
@@ -259,25 +290,51 @@ def is_refused(action):
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG1")
-def test_known_issue_fg1_an_old_graph_is_refused_whatever_the_model_returns(job):
-    class Policy(torch.nn.Linear):
-        def forward(self, inputs):
-            return torch.distributions.Normal(super().forward(inputs), 1)
+class Returning(torch.nn.Linear):
+    def __init__(self, how):
+        super().__init__(2, 2)
+        self.how = how
 
+    def forward(self, inputs):
+        return self.how(super().forward, inputs)
+
+
+#: What the model does, and how the program gets a tensor from its output after the recovery.
+GRAPHS = {
+    "object": (lambda f, x: torch.distributions.Normal(f(x), 1), lambda it: it.mean),
+    "view": (lambda f, x: f(x)[:1], lambda it: it.mul_(2)),
+    "function": (lambda f, x: f(x).clone, lambda it: it()),
+    "subclass": (lambda f, x: f(x).as_subclass(type("Own", (torch.Tensor,), {})), lambda it: it),
+    "reentrant": (lambda f, x: checkpoint(f, x, use_reentrant=True), lambda it: it),
+    "compiled": (lambda f, x: f(x), lambda it: it),
+}
+
+
+@pytest.mark.parametrize("kind", GRAPHS)
+def test_an_old_graph_is_refused_however_it_was_made_and_kept(job, kind):
     def main():
         init()
-        old = DistributedDataParallel(Policy(1, 1))(torch.ones(1)).mean.sum()
+        (how, take), inputs = GRAPHS[kind], torch.ones(2, requires_grad=True)
+
+        def wrapped():
+            model = DistributedDataParallel(module)
+            return torch.compile(model, backend="aot_eager") if kind == "compiled" else model
+
+        module = Returning(how)
+        old, unrelated = wrapped()(inputs), inputs * 2
         graywire.torch.recover(0)
-        return is_refused(old.backward)
+        unrelated.sum().backward()
+        assert is_refused(take(old).sum().backward) and module.weight.grad is None
+        model = wrapped()
+        take(model(inputs * dist.get_rank())).sum().backward()
+        return module.weight.grad.tolist()
 
     job.size = 2
-    assert all(job.run(main))
+    first, second = job.run(main)
+    assert first == second
 
 
-def cut_short(*closure):
-    init()
-    optimizer = Stealthy(layers().parameters(), lr=1)
+def cut_short(optimizer, *closure):
     dist.barrier()
     graywire.torch.abandon()
     assert is_refused(lambda: optimizer.step(*closure))
@@ -285,17 +342,85 @@ def cut_short(*closure):
     return optimizer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG2")
-def test_known_issue_fg2_an_update_that_was_cut_short_gives_a_template_to_load_into(job):
+class Perturbing(SGD):
+    """It writes before its closure, and raises no version."""
+
+    def step(self, closure):
+        self.param_groups[0]["params"][0].data.add_(1)
+        super().step(closure)
+
+
+class Summed(torch.Tensor):
+    """A gradient whose every use makes a call, as a DTensor's can."""
+
+    @classmethod
+    def __torch_function__(cls, *_, **__):
+        dist.barrier()
+
+
+@pytest.mark.parametrize("place", ["after", "within", "after PyTorch's", "second"])
+def test_a_closure_spares_no_step_that_may_have_written(job, place):
     def main():
-        optimizer = cut_short()
-        return is_refused(optimizer.state_dict)
+        init()
+        weight, calls = torch.nn.Parameter(torch.ones(1)), itertools.count()
+        weight.grad = torch.ones(1)
+        if place == "after PyTorch's":
+            weight.grad = weight.grad.as_subclass(Summed)
+        kind, closure = {
+            "after": (Stealthy, lambda: None),
+            "within": (Perturbing, dist.barrier),
+            "after PyTorch's": (SGD, lambda: None),
+            "second": (torch.optim.LBFGS, lambda: (next(calls) and dist.barrier()) or 1.0),
+        }[place]
+        optimizer = cut_short(kind([weight], lr=1), closure)
+        return is_refused(lambda: optimizer.step(closure))
 
     job.size = 2
-    assert not any(job.run(main))
+    assert all(job.run(main))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG3")
-def test_known_issue_fg3_an_update_that_fails_outside_its_closure_is_refused(job):
+@pytest.mark.parametrize("kind", ["own", "wrapping"])
+def test_nor_does_compiling_it(job, kind):
+    def main():
+        init()
+        loss(module := layers(), 0).backward()
+        optimizer = OPTIMIZERS[kind](list(module.parameters()))
+        optimizer.step = torch.compile(optimizer.step, backend="eager")
+        optimizer.step()
+        graywire.torch.recover(0)
+        optimizer.step()
+        return is_refused(cut_short(optimizer).step)
+
     job.size = 2
-    assert all(job.run(lambda: is_refused(cut_short(lambda: None).step)))
+    assert all(job.run(main))
+
+
+@pytest.mark.parametrize("momentum", [0, 0.5])
+def test_an_update_that_was_cut_short_gives_a_template_to_load_into(job, tmp_path, momentum):
+    def state():
+        return dict(zip("mo", get_state_dict(module, optimizer), strict=True))
+
+    def step(*cut):
+        module(torch.ones(8)).square().sum().backward()
+        cut_short(optimizer) if cut else optimizer.step()
+        optimizer.zero_grad()
+        return [it.tolist() for it in module.parameters()]
+
+    def main():
+        nonlocal module, optimizer
+        init()
+        optimizer = Averaging((module := layers()).parameters(), lr=0.125, momentum=momentum)
+        step()
+        dcp.save(state(), checkpoint_id=tmp_path)
+        expected = step()
+        step("cut")
+        loaded = state()
+        assert is_refused(optimizer.step)
+        dcp.load(loaded, checkpoint_id=tmp_path)
+        set_state_dict(
+            module, optimizer, model_state_dict=loaded["m"], optim_state_dict=loaded["o"]
+        )
+        return step() == expected
+
+    job.size, module, optimizer = 2, None, None
+    assert all(job.run(main))

@@ -22,7 +22,8 @@ from torch.nn.parallel import DistributedDataParallel
 from graywire import GraywireError
 from graywire._pytorch import NAME
 from graywire.torch._gradients import check_cleared, mark_lost
-from graywire.torch._half_steps import mark_graphs, note_ddp, note_recovery
+from graywire.torch._half_steps import note_recovery
+from graywire.torch._old_graphs import note_summed, refuse_old_graphs
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
 #: The DDPs from before a recovery that held nothing of a step, and so may go on or be replaced.
@@ -45,6 +46,9 @@ def reset_wrappers() -> None:
     # Of roots that share a context, none can be reset before the one whose reduction is open.
     for root in sorted((it for it in roots if it._is_root), key=_awaits_anothers_reduction):
         _reset_fsdp2(root)
+    refuse_old_graphs()
+    for wrapper in _spared:
+        _note_sums(wrapper, wrapper.parameters())
     note_recovery()
 
 
@@ -171,12 +175,18 @@ def _note_wrapper(parent: Module, _name: str, child: Module | None) -> None:
     is_fsdp1 = _is_a(parent, "fully_sharded_data_parallel", "FullyShardedDataParallel")
     if child is not None and (is_fsdp1 or isinstance(parent, DistributedDataParallel)):
         _wrappers.add(parent)
-        note_ddp()
         trained = {it for it in child.parameters() if it.requires_grad}
+        _note_sums(parent, trained)
         for earlier in list(_spared):
             has_gone_on = earlier is parent or getattr(earlier, "_lazy_init_ran", False)
             if not has_gone_on and trained & set(earlier.parameters()):
                 _retire_ddp(earlier)
+
+
+def _note_sums(wrapper: Module, parameters: Iterable[torch.Tensor]) -> None:
+    group = getattr(wrapper, "process_group", None)
+    if isinstance(wrapper, DistributedDataParallel) and is_ours([group]):
+        note_summed(parameters)
 
 
 def _note_copies() -> None:
@@ -191,5 +201,4 @@ def _note_copies() -> None:
 
 
 register_module_module_registration_hook(_note_wrapper)
-mark_graphs(is_ours)
 _note_copies()
