@@ -1,6 +1,6 @@
 # FG4: A seed that a preloaded module draws is shared by all ranks
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A tester of the second fix of UR5.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The trial of imports lets draws from Python's global generator pass, since `rich` makes one and Transformers imports that.
 
-**Fix.** None has been tried. `c39960d5` has the bug too.
+**Fix.** Any draw from a generator of Python's that has no seed leaves the package to each rank, and so does one from `secrets`. Only `rich.style` and `tempfile` are let off, since they draw names. That list errs towards a slower restart, where the old exception erred towards shared numbers.
 
-**Test.** `python/tests/test_run_forks.py`, `test_known_issue_fg4_...`.
+A module that keeps a seeded generator is left too if it has read the clock, its process id or `os.urandom`. To count those reads alone would have left out Transformers, since `filelock`, `fsspec` and its own session's name make them. So a plain `SEED = os.getpid()` is still shared, as is any other value that an import computes.
+
+**Test.** `python/tests/test_run_forks.py`, `test_what_forks_could_not_share_is_left_to_each_rank`.
+
+**Cost.** Each rank imports such a package. Transformers, Datasets and Accelerate are still preloaded.

@@ -17,6 +17,13 @@ MODULES = {
     "copied_unseeded": "import copy, random\nvalue = copy.deepcopy(random.Random()).random",
     "numpy_generator": "import numpy\nvalue = numpy.random.default_rng().random",
     "noise": "import torch\n_it = torch.rand(1, dtype=float).item()\nvalue = lambda: _it",
+    "drawn": "import random\nvalue = random.Random(random.random()).random",
+    "drawn_range": "from random import randrange\n_it = randrange(2**60)\nvalue = lambda: _it",
+    "drawn_own": "import random\n_it = random.Random().gauss(0, 1)\nvalue = lambda: _it",
+    "drawn_seeded": "import random\n_it = random.Random(1).random()\nvalue = lambda: _it",
+    "secret": "import secrets\n_it = secrets.randbits(60)\nvalue = lambda: _it",
+    "by_pid": "import numpy, os\n_it = numpy.random.default_rng(os.getpid())\nvalue = _it.random",
+    "by_clock": "import random, time\nvalue = random.Random(time.time_ns()).random",
     "ranked": "import os\n_it = os.getenv('RANK', '0')\nvalue = lambda: _it",
     "importer": "from ranked import value",
     "by_name": "import importlib\nvalue = importlib.import_module('ranked').value",
@@ -28,7 +35,7 @@ MODULES = {
     "tidy": "import tempfile\nwith tempfile.TemporaryFile():\n    import seeded\nvalue = lambda: 1",
 }
 SAME = {"seeded": 4, "reader": "import", "threaded": True, "tidy": 1}
-SAME["copied"] = random.Random(1).random()
+SAME["copied"] = SAME["drawn_seeded"] = random.Random(1).random()
 
 JOB = """import importlib, json, os, sys
 names, preloaded = sys.argv[1].split(","), set(sys.modules)
@@ -66,7 +73,7 @@ def test_what_forks_could_not_share_is_left_to_each_rank(tmp_path):
     assert status == 0, log
     (first, preloaded), (second, _) = results(tmp_path)
     assert {name: it for name, it in first.items() if it == second[name]} == SAME
-    assert preloaded == ["copied", "own_generator", "seeded", "tidy"]
+    assert preloaded == ["copied", "drawn_seeded", "own_generator", "seeded", "tidy"]
     assert all(f"imports {it} for itself" in log for it in MODULES.keys() - set(preloaded))
 
 
@@ -102,13 +109,3 @@ def test_numpy_keeps_to_one_thread_in_each_of_several_ranks(observed):
 
 def test_a_lone_launchers_store_listens_only_on_the_loopback(observed):
     assert [listeners for _, listeners in observed] == [["0100007F"]] * 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FG4")
-def test_known_issue_fg4_a_seed_that_an_import_draws_differs_between_ranks(tmp_path):
-    (tmp_path / "drawn.py").write_text(
-        "import random\nvalue = random.Random(random.random()).random"
-    )
-    launch(tmp_path, JOB, "--preload=drawn", arguments=["drawn"])
-    first, second = results(tmp_path)
-    assert first[0] != second[0]

@@ -14,10 +14,12 @@ import os
 import random
 import sys
 import threading
+import time
 import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from types import BuiltinMethodType, MethodType
 from typing import Any
 from unittest import mock
 
@@ -30,6 +32,10 @@ _log = logging.getLogger("graywire.run")
 PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
 #: How the names of the variables begin that a fork is given.
 _VARIABLES = "RANK", "WORLD_SIZE", "LOCAL_", "GROUP_", "ROLE_", "MASTER_", "TORCHELASTIC_"
+#: What else differs between fresh processes, and serves as a seed.
+_ENTROPY = (os, "urandom"), (os, "getpid"), (time, "time"), (time, "time_ns")
+#: These draw only names. Transformers imports ``rich``, which numbers its styles from a random start.
+_NAMERS = "rich.style", "tempfile"
 
 #: The generators that imports have made, and given no seed.
 _unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
@@ -114,6 +120,8 @@ class _Trial:
         self.makers: dict[tuple[str, object], set[str]] = {it: set() for it in _unshareable()}
         self.temporaries: dict[str, set[str]] = {}
         self.importers: dict[str, set[str]] = collections.defaultdict(set)
+        #: The modules whose imports have read the clock, the process id or the system's entropy.
+        self.varying: set[str] = set()
 
     def run(self, names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
         """Gives the modules to preload in their place, and why packages are left out."""
@@ -125,6 +133,8 @@ class _Trial:
             self.blame(thing[0], self.makers.get(thing, ()))
         for path in filter(os.path.exists, self.temporaries):
             self.blame("makes a temporary file", self.temporaries[path])
+        seeders = (_package(it) for it in self.varying if _has_seeded_generator(it))
+        self.blame("may seed a generator by the clock, its process or chance", seeders)
         waiting = list(self.reasons)
         while waiting:
             package = waiting.pop()
@@ -178,6 +188,17 @@ class _Trial:
         def copies(generator: random.Random) -> str | None:
             return "copies a generator that has no seed" if generator in _unseeded else None
 
+        def draws(generator: object = None, *_: object) -> str | None:
+            frames = (
+                it.f_globals.get("__name__") for it, _ in traceback.walk_stack(sys._getframe())
+            )
+            caller = next((it for it in frames if it not in (__name__, "random", "secrets")), None)
+            is_seeded = isinstance(generator, random.Random) and not _is_unseeded(generator)
+            return None if is_seeded or caller in _NAMERS else "draws a random number"
+
+        def varies(*_: object) -> None:
+            self.varying.update(self.importing()[:1])
+
         builtins.__import__, importlib.import_module = on_import, on_import_by_name
         sys.addaudithook(on_event)
         spy(type(os.environ), "__getitem__", reads)
@@ -186,19 +207,41 @@ class _Trial:
         spy(random.Random, "getstate", copies)
         spy(random, "seed", lambda *_: "seeds a global generator")
         spy(np.random.bit_generator, "randbits", lambda _: "makes a NumPy generator with no seed")
+        # Every draw comes down to these. The module's own two were bound before.
+        for name in "random", "getrandbits":
+            spy(random.Random, name, draws)
+            spy(random, name, draws)
+        spy(random, "_urandom", draws)
+        for owner, name in _ENTROPY:
+            spy(owner, name, varies)
 
     def look(self, *imported: str) -> None:
         for thing in _unshareable() - self.makers.keys():
             self.makers[thing] = self.under_way(*imported)
 
     def under_way(self, *imported: str) -> set[str]:
+        return {_package(it) for it in (*imported, *self.importing()) if it not in self.earlier}
+
+    def importing(self) -> list[str]:
+        """The modules that are being imported, the innermost first."""
         frames = (it for it, _ in traceback.walk_stack(sys._getframe()))
         names = (it.f_globals.get("__name__") for it in frames if it.f_code.co_name == "<module>")
-        return {_package(it) for it in (*imported, *names) if it and it not in self.earlier}
+        return [it for it in names if it and it not in self.earlier]
 
     def blame(self, reason: str, packages: Iterable[str]) -> None:
         for package in packages:
             self.reasons.setdefault(package, reason)
+
+
+def _has_seeded_generator(module: str) -> bool:
+    values = list(getattr(sys.modules.get(module), "__dict__", {}).values())
+    values += [it.__self__ for it in values if type(it) in (MethodType, BuiltinMethodType)]
+    kinds = random.Random, np.random.Generator, np.random.RandomState, torch.Generator
+    return any(issubclass(type(it), kinds) and not _is_unseeded(it) for it in values)
+
+
+def _is_unseeded(generator: Any) -> bool:
+    return generator in _unseeded or generator is vars(random)["_inst"]
 
 
 def _package(name: str) -> str:
