@@ -9,6 +9,7 @@ use support::{DIRECT, Fault, Job, MS, down, up};
 fn job(seed: u64, is_watched: impl Fn(usize) -> bool) -> Job {
     let mut job = Job { busy: true, ..Job::new(DIRECT, 4, seed) };
     for (rank, nic) in job.star.hosts.iter_mut().enumerate() {
+        nic.prober.never_rest();
         nic.prober.set_watched(is_watched(rank));
     }
     job
