@@ -29,6 +29,8 @@ class Work:
     gap_s: float = 0
     #: The ranks' own `GRAYWIRE_DETECTION`.
     detection: str = "off"
+    #: Whether each server's ranks have one core between them, and one thread each.
+    is_pinned: bool = True
 
 
 @dataclass(frozen=True)
@@ -59,10 +61,10 @@ class Job:
             "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(shape.nics)),
             "GRAYWIRE_DETECTION": work.detection,
-            "GRAYWIRE_WORKERS": "1",
             "GRAYWIRE_LOG": "text",
             "OPENBLAS_NUM_THREADS": "1",
         }
+        shared |= {"GRAYWIRE_WORKERS": "1"} if work.is_pinned else {}
         script = [sys.executable, Path(__file__).with_name("rank.py"), work.kib * 256, work.gap_s]
         cores, self.ranks = sorted(os.sched_getaffinity(0)), []
         for name in shape.server_names:
@@ -72,7 +74,8 @@ class Job:
             (home := self._folder / f"s{server}").mkdir(exist_ok=True)
             own = {"RANK": rank, "LOCAL_RANK": local, "GRAYWIRE_SERVER": server, "TMPDIR": home}
             # Ranks that each seemed to have a core would spin while they wait, and starve the rest.
-            pinned = ["taskset", "-c", cores[server % len(cores)], *named(f"s{server}"), *script]
+            core = ["taskset", "-c", cores[server % len(cores)]] if work.is_pinned else []
+            pinned = [*core, *named(f"s{server}"), *script]
             with self._file(rank, "out").open("w") as out, self._file(rank, "log").open("w") as log:
                 env = shared | {name: str(value) for name, value in own.items()}
                 node = fabric.nodes[f"s{server}"]

@@ -33,16 +33,7 @@ class Fabric:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="frr", dir="/tmp")))
         folder.chmod(0o755)
         switches = shape.leaf_names + shape.spine_names
-        self.nodes = {name: Namespace(stack) for name in shape.server_names + switches}
-        self.wire = Wire(stack, background, self.draws)
-        for name, node in [*self.nodes.items(), ("wire", self.wire)]:
-            settings = _EVERYWHERE + (_SWITCHES if name in switches else [])
-            node.run("sysctl", "-qw", *(f"net.{it}" for it in settings))
-        self.wire.ip("link add manage up type bridge")
-        for number, (name, node) in enumerate(self.nodes.items()):
-            self.wire.connect(f"m_{name}", node, "m0")
-            self.wire.ip(f"link set m_{name} master manage up")
-            node.ip(f"address add 10.0.0.{number + 1}/24 dev m0", "link set m0 up")
+        self._make_nodes(stack, _EVERYWHERE, _SWITCHES, Wire(stack, background, self.draws))
         for link in shape.links:
             self._cable(link)
         self.wire.open([way for link in shape.links for way in link.ways])
@@ -56,6 +47,22 @@ class Fabric:
         for name in switches:
             routers.start(shape, name, self.nodes[name], folder / name)
         self.wait_for_routes()
+
+    def _make_nodes(
+        self, stack: contextlib.ExitStack, everywhere: list[str], switching: list[str], wire: Wire
+    ) -> None:
+        """Makes the namespaces, with these settings of the kernel, and the management network."""
+        shape, self.wire = self.shape, wire
+        switches = shape.leaf_names + shape.spine_names
+        self.nodes = {name: Namespace(stack) for name in shape.server_names + switches}
+        for name, node in [*self.nodes.items(), ("wire", self.wire)]:
+            settings = everywhere + (switching if name in switches else [])
+            node.run("sysctl", "-qew", *(f"net.{it}" for it in settings))
+        self.wire.ip("link add manage up type bridge")
+        for number, (name, node) in enumerate(self.nodes.items()):
+            self.wire.connect(f"m_{name}", node, "m0")
+            self.wire.ip(f"link set m_{name} master manage up")
+            node.ip(f"address add 10.0.0.{number + 1}/24 dev m0", "link set m0 up")
 
     def _cable(self, link: Link) -> None:
         mtu, bytes_per_ms = self.shape.mtu, link.mbit * 125
