@@ -13,7 +13,7 @@ use crate::{STATE_BYTES, log};
 
 type Metric = (&'static str, &'static str, fn(&Watched) -> f64);
 
-const OF_PORTS: [Metric; 10] = [
+const OF_PORTS: [Metric; 11] = [
     ("link_sick", "1 while there is a verdict against the link.", |it| it.told.is_some().into()),
     ("link_loss_ratio", "The share of frames lost, according to that verdict.", |it| {
         it.told.map_or(0.0, |(fault, _)| f64::from(fault.loss_ppm) / 1e6)
@@ -23,6 +23,9 @@ const OF_PORTS: [Metric; 10] = [
     }),
     ("neighbour", "1 if an agent answers at the other end.", |it| {
         it.port.neighbour().is_some().into()
+    }),
+    ("link_watched", "1 while jobs are told that they need not probe the link.", |it| {
+        it.trial.is_watched().into()
     }),
     ("colouring", "1 if traffic is counted by colour.", |it| it.port.is_colouring().into()),
     ("counters_disagree", "1 if the interfaces' counters are ignored.", |it| {

@@ -1,22 +1,26 @@
-//! Tells the programs on this machine which of its links are faulty.
+//! Tells the programs on this machine which of its links are faulty, and which it is judging.
 //!
 //! They connect to an abstract Unix socket, which like the interfaces belongs to the network namespace. Each
 //! packet is the whole state: a JSON object from the names of the faulty interfaces to what is wrong with
 //! them. It is sent on connecting and at each change, and is repeated while any link is faulty, so that a
 //! subscriber can let the verdicts of a stopped agent lapse.
 //!
+//! A subscriber that has sent [`AGENT_REQUEST`] gets a pair instead: that object, and a list of the
+//! interfaces that are *watched*. That is repeated while there are any, and so is a lease too.
+//!
 //! Any user can take the socket's name while no agent runs. The agent then adds a slash and a random word to it.
 //!
 //! A rootless container cannot tell root from other users. So the agent has one more such name, whose word is the address
 //! of a raw socket. Only a process with rights over the network can open one, and all can see it in `/proc/net/raw`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
-use graywire_wire::{AGENT_PROTOCOL, AGENT_SOCKET, LinkFault};
-use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use graywire_wire::{AGENT_PROTOCOL, AGENT_REQUEST, AGENT_SOCKET, LinkFault};
+use nix::sys::socket::{MsgFlags, getsockopt, recv, sockopt::PeerCredentials};
 use nix::unistd::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -35,11 +39,33 @@ pub struct Subscribers {
     listeners: Vec<Socket>,
     /// Whether another user has the usual name, so that it listens only under a spare one.
     is_displaced: bool,
-    /// Each with its user, the oldest first.
-    sockets: Vec<(Socket, u32)>,
+    /// The oldest first.
+    sockets: Vec<Subscriber>,
     has_evicted: bool,
     faulty: BTreeMap<String, LinkFault>,
+    watched: BTreeSet<String>,
     told_at: Instant,
+}
+
+struct Subscriber {
+    socket: Socket,
+    user: u32,
+    /// Whether it has asked which links are watched. Any other takes only the verdicts.
+    has_asked: bool,
+}
+
+impl Subscriber {
+    fn new(socket: Socket) -> Option<Self> {
+        Some(Self { user: user_of(&socket)?, socket, has_asked: false })
+    }
+
+    fn has_asked(&mut self) -> bool {
+        let mut packet = [0; AGENT_REQUEST.len() + 1];
+        self.has_asked = self.has_asked
+            || recv(self.socket.as_raw_fd(), &mut packet, MsgFlags::MSG_DONTWAIT)
+                .is_ok_and(|length| &packet[..length] == AGENT_REQUEST);
+        self.has_asked
+    }
 }
 
 fn address(name: &str) -> io::Result<SockAddr> {
@@ -108,6 +134,7 @@ impl Subscribers {
             sockets: Vec::new(),
             has_evicted: false,
             faulty: BTreeMap::new(),
+            watched: BTreeSet::new(),
             told_at: Instant::now(),
         })
     }
@@ -121,11 +148,11 @@ impl Subscribers {
             Some(fault) => self.faulty.insert(interface.into(), fault),
             None => self.faulty.remove(interface),
         };
-        self.tell();
+        self.tell(true);
     }
 
-    /// Admits newcomers, and repeats the state if that is due.
-    pub fn serve(&mut self) {
+    /// Admits newcomers, and tells the state if that is due or other interfaces are `watched`.
+    pub fn serve<'a>(&mut self, watched: impl Iterator<Item = &'a String>) {
         if self.is_displaced
             && let Ok(listener) = listen(AGENT_SOCKET)
         {
@@ -134,10 +161,16 @@ impl Subscribers {
         }
         let known = self.sockets.len();
         let newcomers = self.listeners.iter().flat_map(newcomers);
-        self.sockets.extend(newcomers.filter_map(|it| user_of(&it).map(|user| (it, user))));
-        let is_due = !self.faulty.is_empty() && self.told_at.elapsed() >= REPEAT;
-        if self.sockets.len() > known || is_due {
-            self.tell();
+        self.sockets.extend(newcomers.filter_map(Subscriber::new));
+        let watched = BTreeSet::from_iter(watched);
+        let has_changed = !watched.iter().copied().eq(&self.watched);
+        if has_changed {
+            self.watched = watched.into_iter().cloned().collect();
+        }
+        let is_due = self.told_at.elapsed() >= REPEAT;
+        let is_for_all = self.sockets.len() > known || !self.faulty.is_empty() && is_due;
+        if is_for_all || has_changed || !self.watched.is_empty() && is_due {
+            self.tell(is_for_all || !self.faulty.is_empty());
             self.evict();
         }
     }
@@ -145,10 +178,10 @@ impl Subscribers {
     /// While there are too many, hangs up on the oldest of the user who has most.
     fn evict(&mut self) {
         let mut counts = BTreeMap::<u32, usize>::new();
-        self.sockets.iter().for_each(|(_, user)| *counts.entry(*user).or_default() += 1);
+        self.sockets.iter().for_each(|it| *counts.entry(it.user).or_default() += 1);
         while self.sockets.len() > MAX_SUBSCRIBERS
             && let Some((user, count)) = counts.iter_mut().max_by_key(|(_, count)| **count)
-            && let Some(oldest) = self.sockets.iter().position(|it| it.1 == *user)
+            && let Some(oldest) = self.sockets.iter().position(|it| it.user == *user)
         {
             if !std::mem::replace(&mut self.has_evicted, true) {
                 log(format_args!(
@@ -161,9 +194,13 @@ impl Subscribers {
     }
 
     /// Hangs up on those that have gone, or have long stopped reading. They may connect again.
-    fn tell(&mut self) {
-        let packet = serde_json::to_vec(&self.faulty).unwrap_or_default();
-        self.sockets.retain(|(socket, _)| send(socket, &packet));
+    fn tell(&mut self, is_for_all: bool) {
+        let verdicts = serde_json::to_vec(&self.faulty).unwrap_or_default();
+        let pair = serde_json::to_vec(&(&self.faulty, &self.watched)).unwrap_or_default();
+        self.sockets.retain_mut(|it| match it.has_asked() {
+            true => send(&it.socket, &pair),
+            false => !is_for_all || send(&it.socket, &verdicts),
+        });
         self.told_at = Instant::now();
     }
 }

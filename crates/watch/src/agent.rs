@@ -2,8 +2,11 @@
 //!
 //! A link's owner passes it on to the whole job, by whichever NICs work. A verdict lasts only while the agent
 //! repeats it, so an agent that has died or been stopped keeps no link out of service.
+//!
+//! The agent also says which links it is judging, and the rank does not probe those. That lapses in
+//! the same way, and an agent of `c39960d5` never says it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
@@ -14,7 +17,7 @@ use graywire_os::fork::Unshared;
 use graywire_os::inbox::Inbox;
 use graywire_os::local;
 use graywire_os::tuning::PATIENCE;
-use graywire_wire::{AGENT_PROTOCOL, AGENT_SOCKET, LinkFault};
+use graywire_wire::{AGENT_PROTOCOL, AGENT_REQUEST, AGENT_SOCKET, LinkFault};
 use nix::errno::Errno;
 use nix::sys::socket::sockopt::PeerCredentials;
 use nix::sys::socket::{self, MsgFlags, SockType};
@@ -28,11 +31,13 @@ const SEARCH_SHARE: u32 = 1000;
 /// Enough for 128 faulty interfaces.
 pub(super) const MAX_BYTES: usize = 32 << 10;
 
-type Faults = BTreeMap<String, LinkFault>;
+/// The faulty interfaces, and those that are watched.
+type State = (BTreeMap<String, LinkFault>, BTreeSet<String>);
 
 pub struct Agent {
-    /// The rank's interfaces, each with what the engine has been told of it.
-    interfaces: Vec<(String, Option<LinkFault>)>,
+    /// The rank's interfaces, each with what the engine has been told of it: its fault, and
+    /// whether it is watched.
+    interfaces: Vec<(String, Option<LinkFault>, bool)>,
     socket: Option<Unshared<OwnedFd>>,
     /// When to connect, or when the verdicts lapse.
     due: Option<Instant>,
@@ -45,7 +50,8 @@ pub struct Agent {
 impl Agent {
     /// Follows the verdicts on these interfaces, if there are any. A name may be a label such as `eth0:1`.
     pub fn of(interfaces: &[Interface]) -> Option<Self> {
-        let device = |it: &Interface| (it.name.split(':').next().unwrap_or(&it.name).into(), None);
+        let device =
+            |it: &Interface| (it.name.split(':').next().unwrap_or(&it.name).into(), None, false);
         let due = Some(Instant::now());
         (!interfaces.is_empty()).then_some(Self {
             interfaces: interfaces.iter().map(device).collect(),
@@ -68,31 +74,39 @@ impl Agent {
 
     pub fn serve(&mut self, inbox: &Inbox<impl From<Sighting>>) {
         let now = Instant::now();
-        let faults = match self.read() {
-            Ok(Some(faults)) => {
-                // The agent repeats a verdict every 250 ms.
-                self.due = (!faults.is_empty()).then_some(now + PATIENCE);
-                faults
+        let (faults, watched) = match self.read() {
+            Ok(Some(state)) => {
+                // The agent repeats it every 250 ms.
+                self.due = (state != State::default()).then_some(now + PATIENCE);
+                state
             }
             Ok(None) if self.due.is_none_or(|due| now < due) => return,
             Ok(None) => {
-                self.socket =
-                    self.socket.take().or_else(|| connect(AGENT_SOCKET)).or_else(|| self.search());
+                self.socket = self.socket.take().or_else(|| self.subscribe());
                 self.due = self.socket.is_none().then_some(now + RETRY);
-                Faults::new()
+                State::default()
             }
             Err(_) => {
                 (self.socket, self.due) = (None, Some(now + RETRY));
-                Faults::new()
+                State::default()
             }
         };
-        for (index, (name, told)) in self.interfaces.iter_mut().enumerate() {
+        for (index, (name, told, was_watched)) in self.interfaces.iter_mut().enumerate() {
             let fault = faults.get(name).copied();
             if std::mem::replace(told, fault) != fault {
                 self.version = drain_version().max(self.version + 1);
                 inbox.post(Sighting::Agent(index, fault, self.version));
             }
+            let is_watched = watched.contains(name);
+            if std::mem::replace(was_watched, is_watched) != is_watched {
+                inbox.post(Sighting::Watched(index, is_watched));
+            }
         }
+    }
+
+    fn subscribe(&mut self) -> Option<Unshared<OwnedFd>> {
+        let to = connect(AGENT_SOCKET).or_else(|| self.search())?;
+        socket::send(to.as_raw_fd(), AGENT_REQUEST, MsgFlags::MSG_NOSIGNAL).ok().map(|_| to)
     }
 
     /// Finds an agent whose usual name another user has taken.
@@ -107,7 +121,7 @@ impl Agent {
     }
 
     /// The last packet of all that have come since the last call, if any has.
-    fn read(&self) -> nix::Result<Option<Faults>> {
+    fn read(&self) -> nix::Result<Option<State>> {
         let Some(from) = &self.socket else { return Ok(None) };
         let (mut packet, mut latest) = ([0; MAX_BYTES], None);
         loop {
@@ -116,9 +130,14 @@ impl Agent {
                 other => other?,
             };
             // The end of the stream reads as an empty packet, which does not parse.
-            latest = Some(serde_json::from_slice(&packet[..length]).map_err(|_| Errno::EPROTO)?);
+            latest = Some(parse(&packet[..length]).map_err(|_| Errno::EPROTO)?);
         }
     }
+}
+
+/// An agent that has not read the request sends only its verdicts.
+fn parse(packet: &[u8]) -> serde_json::Result<State> {
+    serde_json::from_slice(packet).or_else(|_| Ok((serde_json::from_slice(packet)?, [].into())))
 }
 
 /// Anyone may bind an abstract socket, so only root's is believed, or this user's own.
@@ -146,6 +165,19 @@ fn is_vouched_for(name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_agent_of_c39960d5_is_obeyed_and_watches_nothing() {
+        let verdicts =
+            r#"{"n1":{"symptom":"lossy","direction":"down","loss_ppm":5345,"hold_ms":1000}}"#;
+        let (faults, watched) = parse(verdicts.as_bytes()).unwrap();
+        assert_eq!((faults["n1"].loss_ppm, watched.len()), (5345, 0));
+        let pair = format!(r#"[{verdicts},["n0"]]"#);
+        assert_eq!(parse(pair.as_bytes()).unwrap(), (faults, ["n0".into()].into()));
+        for packet in ["", "[]", "[{}]", "[{},{}]", &pair[..pair.len() - 1]] {
+            assert!(parse(packet.as_bytes()).is_err(), "{packet}");
+        }
+    }
 
     #[test]
     fn only_a_rank_with_a_link_reads_the_list_of_the_machines_sockets() {

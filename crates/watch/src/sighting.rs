@@ -22,6 +22,8 @@ pub enum Sighting {
     Renumbered(usize, IpAddr),
     /// The agent's verdict on the interface of this index, and that verdict's version.
     Agent(usize, Option<LinkFault>, u64),
+    /// Whether the agent is judging the link of the interface of this index.
+    Watched(usize, bool),
     /// The rank cannot go on.
     Broken(String),
 }

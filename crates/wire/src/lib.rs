@@ -25,8 +25,8 @@ pub use scale::Scale;
 pub use time::{Rate, Time};
 pub use topology::{Topology, Wiring};
 pub use verdict::{
-    AGENT_PROTOCOL, AGENT_SOCKET, Direction, FAR_ENDS_SOCKET, LinkFault, Symptom, Verdict,
-    VerdictSource,
+    AGENT_PROTOCOL, AGENT_REQUEST, AGENT_SOCKET, Direction, FAR_ENDS_SOCKET, LinkFault, Symptom,
+    Verdict, VerdictSource,
 };
 
 /// A process's number in the job. On the emulated fabric each rank has one NIC, so its number also

@@ -7,6 +7,8 @@ use crate::Rank;
 
 /// The abstract Unix socket on which `graywire agent` tells its machine's programs of its verdicts.
 pub const AGENT_SOCKET: &str = "graywire-agent";
+/// What a subscriber sends on that socket, to be told as well which links the agent is judging.
+pub const AGENT_REQUEST: &[u8] = b"watched";
 /// The protocol of the raw socket by which an agent vouches for one of its names: an experimental one of RFC 3692.
 pub const AGENT_PROTOCOL: u8 = 253;
 /// The socket on which it tells them which switch and port each interface leads to.

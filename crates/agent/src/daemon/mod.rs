@@ -266,7 +266,8 @@ impl Daemon {
             self.send_withdrawals();
         }
         if self.ticks.is_multiple_of(SUBSCRIBER_TICKS) {
-            self.subscribers.serve();
+            let watched = self.ports.iter().filter(|it| it.trial.is_watched());
+            self.subscribers.serve(watched.map(|it| &it.interface.name));
             self.far_ends.serve(&self.ports);
             if let Some(scrape) = self.scrapes.as_ref().and_then(|it| it.try_recv().ok()) {
                 let _ = scrape.send(metrics::expose(&self.ports, self.subscribers.count()));
@@ -330,6 +331,7 @@ impl Daemon {
                         port.handle_response(&mut device, &response, submitted, &self.port_config);
                     let Some(round) = round else { continue };
                     watched.totals.add(&round);
+                    watched.trial.handle_round(&round);
                     watched.handles.wants_card |= known != Some(response.from);
                     if let Some(card) = response.card {
                         (watched.handles.card, watched.handles.wants_card) = (card, false);

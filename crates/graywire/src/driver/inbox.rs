@@ -70,6 +70,8 @@ pub enum DriverInput {
     Moved(Process, usize, SocketAddr),
     /// The fault that the agent now reports for the interface of this index, and that verdict's version.
     Agent(usize, Option<LinkFault>, u64),
+    /// Whether the agent is judging the link of the interface of this index.
+    Watched(usize, bool),
     /// What the machine's other ranks have for the interface of this index.
     Machine(usize, Box<crate::machine::News>),
     Report(Box<graywire_engine::Report>),
@@ -89,6 +91,7 @@ impl From<Sighting> for DriverInput {
             Sighting::Carrier(index, is_up) => Self::Carrier(index, is_up),
             Sighting::Renumbered(index, address) => Self::Renumbered(index, address),
             Sighting::Agent(index, fault, version) => Self::Agent(index, fault, version),
+            Sighting::Watched(index, is_watched) => Self::Watched(index, is_watched),
             Sighting::Broken(why) => Self::Broken(why),
         }
     }

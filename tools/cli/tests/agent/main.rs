@@ -6,6 +6,7 @@ mod machine;
 mod slurm;
 mod strangers;
 mod verdicts;
+mod watched;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
