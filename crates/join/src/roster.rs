@@ -26,7 +26,7 @@ struct Head {
     first_page: Vec<u8>,
 }
 
-/// All the entries, with [`ROSTER`] first.
+/// All the entries, with [`ROSTER`] last: a store that is given them in turn never has that alone.
 pub struct Roster(Vec<(String, Vec<u8>)>);
 
 impl Roster {
@@ -64,13 +64,13 @@ impl Roster {
         countdown: Countdown,
     ) -> Result<(Self, Vec<u8>), Error> {
         let mut head = Head::read(&entry, reader).map_err(Error::Settings)?;
-        let (mut body, mut entries) =
-            (std::mem::take(&mut head.first_page), vec![(ROSTER.into(), entry)]);
+        let (mut body, mut entries) = (std::mem::take(&mut head.first_page), Vec::new());
         for name in head.page_names() {
             let page = store.wait(&name, countdown.rest()).during("reading the list of ranks")?;
             body.extend(&page);
             entries.push((name, page));
         }
+        entries.push((ROSTER.into(), entry));
         Ok((Self(entries), body))
     }
 

@@ -141,6 +141,7 @@ fn a_store_that_is_given_back_the_largest_jobs_roster_admits_a_replacement() {
     let ((_first, first), (_second, second)) = (store(), store());
     let entry = Roster::publish(&first(), Default::default(), &body(&ranks), countdown()).unwrap();
     let (roster, _) = Roster::read(&first(), entry, "", countdown()).unwrap();
+    assert_eq!(roster.entries().last().unwrap().0, ROSTER);
     for (name, value) in roster.entries() {
         second().claim(name, value, countdown().rest()).unwrap();
     }
