@@ -75,7 +75,7 @@ impl Probing {
 
     /// The probes that a tick needs if nothing is in doubt.
     pub fn routine(&self, config: &PortConfig) -> u32 {
-        config.probes_a_tick().saturating_sub(self.stands_in(config) / 2)
+        config.probes_a_tick().saturating_sub(self.stands_in() / 2)
     }
 
     /// How many to send in a round that follows one of `ticks`, and one in how many is full-size. The
@@ -118,7 +118,7 @@ impl Probing {
         let full_every = (least_every..full_every).find(fits).unwrap_or(full_every);
         if !is_boosted {
             self.tokens_owed = self.tokens_owed.saturating_sub(CAUTIOUS_BOOST as u8);
-            let count = (count * u32::from(span)).saturating_sub(self.stands_in(config));
+            let count = (count * u32::from(span)).saturating_sub(self.stands_in());
             return ((count as f32 * config.routine_share) as u32, full_every);
         }
         // A late response may mean a queue, as in a tunnel's underlay, which probes must not overflow.
@@ -129,11 +129,10 @@ impl Probing {
         (count, full_every)
     }
 
-    /// Traffic shows a first loss a little later than probes do, and cannot settle the case. So only what
-    /// exceeds a calm round's probes stands in for them.
-    fn stands_in(&self, config: &PortConfig) -> u32 {
-        let excess = u32::from(self.traffic).saturating_sub(2 * config.probes_a_tick());
-        if self.heeds_traffic() { excess } else { 0 }
+    /// Traffic shows a first loss a little later than probes do, and cannot settle the case. So it takes two
+    /// of its frames to stand in for a probe, and then no link is found later than an idle one.
+    fn stands_in(&self) -> u32 {
+        if self.heeds_traffic() { u32::from(self.traffic) / 2 } else { 0 }
     }
 
     /// Whether a loss of traffic would raise the rate.

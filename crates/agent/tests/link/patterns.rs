@@ -66,6 +66,23 @@ fn a_loss_in_runs() {
     });
 }
 
+#[test]
+fn thin_traffic_spares_half_as_many_probes_and_runs_are_still_found_in_time() {
+    for load in [8, 12, 16] {
+        let mut times = Vec::from_iter((0..200).map(|seed| {
+            let mut link = fast(seed, load);
+            let before = link.ends[0].nic.probes_sent;
+            link.stays_fit(160);
+            let per_s = (link.ends[0].nic.probes_sent - before) * 1000 / 160;
+            assert!(per_s <= 10_100 - 500 * u64::from(load), "load {load}: {per_s}");
+            link.ends[0].nic.since_run = Some(fastrand::Rng::with_seed(seed).u32(8..1600));
+            link.until(1000, both_know).unwrap()
+        }));
+        times.sort();
+        assert!(times[198] <= 190, "load {load}: {times:?}");
+    }
+}
+
 /// The next run may be a seventh of a second away, so the probes must not wait for the colours' proof.
 #[test]
 fn a_run_that_strikes_only_thin_traffic_brings_probes_in_the_next_round() {
