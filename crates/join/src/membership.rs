@@ -21,7 +21,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::absence::{self, Absence};
-use crate::cores::Cores;
+use crate::cores::{self, Capacity, Cores};
 use crate::host::Host;
 use crate::presence::Task;
 use crate::roster::{ROSTER, Roster};
@@ -199,12 +199,15 @@ impl JobMembership {
             server: number(&mut servers, rank_info.server),
         });
         let mut slots = Vec::from_iter(slots);
-        let mut sharers = vec![0; sets.len()];
+        let (mut sharers, mut ranks) = (vec![0; sets.len()], vec![0; servers.len()]);
         slots.iter().for_each(|slot| sharers[slot.cores as usize] += 1);
-        let workers = |(it, slot): (&RankInfo, &RankSlot)| {
-            let threads = it.threads.unwrap_or(it.cores.count / sharers[slot.cores as usize]);
-            threads.saturating_sub(1).min(it.contact.workers.len())
+        slots.iter().for_each(|slot| ranks[slot.server as usize] += 1);
+        let capacity = |(it, slot): (&RankInfo, &RankSlot)| Capacity {
+            threads: it.cores.threads(it.threads, sharers[slot.cores as usize]),
+            shares: 1 + it.contact.workers.len(),
+            ranks: ranks[slot.server as usize],
         };
+        let shares = cores::shares(&Vec::from_iter(rank_infos.iter().zip(&slots).map(capacity)));
         // Only the engine sees how busy its neighbours' NICs are, so only it may depend on those.
         let mut nics = BTreeMap::new();
         let has_every_nic = |slot: &RankSlot| {
@@ -212,8 +215,8 @@ impl JobMembership {
             *nics.entry(slot.server).or_insert_with(|| own.clone()) == own
         };
         let may_have_workers = slots.len() > 1 && slots.iter().all(has_every_nic);
-        let workers = rank_infos.iter().zip(&slots).map(workers).min().filter(|_| may_have_workers);
-        slots.iter_mut().for_each(|slot| slot.contact.workers.truncate(workers.unwrap_or(0)));
+        let workers = if may_have_workers { shares - 1 } else { 0 };
+        slots.iter_mut().for_each(|slot| slot.contact.workers.truncate(workers));
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);

@@ -102,7 +102,8 @@ pub struct Settings {
     ///
     /// The job has the least that any rank gives. By default that is the
     /// rank's share of its cores, up to 8, but 1 on the loopback interface or with a range of
-    /// `ports`. Links of under about 3 Gbit/s are left to one thread.
+    /// `ports`. If no rank gives any, a server with fewer ranks than others may use more for each.
+    /// Links of under about 3 Gbit/s are left to one thread.
     pub workers: Option<usize>,
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 
 use super::bar::Bar;
 use super::core::{Core, CoreParts};
-use super::crew::Crew;
+use super::crew::{Crew, Outfit};
 use super::first_join::FirstJoin;
 use super::log::Log;
 use super::map::Map;
@@ -40,7 +40,7 @@ use super::placement::Placement;
 use super::ports::Ports;
 use super::restarts::Restarts;
 use super::ring::Ring;
-use super::sleep::{self, OuterPoller, Poller};
+use super::sleep::{OuterPoller, Poller};
 use super::slot::Completions;
 use super::store_work::look_up_in;
 use super::thread_io::ThreadIo;
@@ -69,6 +69,7 @@ struct Basis {
     run_key: Key,
     nic_config: NicConfig,
     may_poll: bool,
+    threads: usize,
     /// The engine's. Each worker has a sibling of it.
     heap: SharedHeap,
     gpu: Option<Arc<GpuMemory>>,
@@ -100,16 +101,17 @@ impl Registration {
         let (lineage, placement) = self.take_over(ports.rank_info, &map.directory, nics)?;
 
         let sockets = self.open_sockets(&basis, ports.sockets, ports.ofi, map.route)?;
-        let (poller, interest, outer_poller) =
-            sleep::create_pollers(&sockets, sockets.others(), &*inbox.eventfd)
-                .during("setting up epoll")?;
+        let poller = Poller::new().during("setting up epoll")?;
+        let interest = poller.attend(&sockets, sockets.others(), &*inbox.eventfd);
+        let interest = interest.during("setting up epoll")?;
+        let outer_poller = OuterPoller::around(&poller).during("setting up epoll")?;
         verbs.iter().try_for_each(|it| it.join(&poller)).during("setting up epoll")?;
         let reopener = ports.provider.map(|it| it.reopener(inbox.clone()));
         let reopener = reopener.transpose().during("starting libfabric's thread")?;
         let peers = Peers::new(own.rank, 0, basis.heap.clone());
         let (mut engine, verbs) = self.start_engine(&basis, verbs, &peers)?;
         let workers = ports.workers.into_iter().zip(map.worker_routes);
-        let crew = self.start_crew(&basis, &mut engine, workers, &sockets)?;
+        let crew = self.start_crew(&basis, (&mut engine, &poller), workers, &sockets)?;
 
         let recorder = Recorder::new(settings, self.bootstrap.key, own, nics);
         let completions = Completions::start().during("starting the callbacks' thread")?;
@@ -162,7 +164,7 @@ impl Registration {
 
     /// Makes the rank's memory. With it comes the file by which neighbours will map that.
     fn basis(&self, map: &Map, run_key: Key, log: &Log) -> Result<(Basis, OwnedFd), Error> {
-        let Map { ref nics, network, datagram_bytes, may_poll, .. } = *map;
+        let Map { ref nics, network, datagram_bytes, may_poll, threads, .. } = *map;
         let (Process { rank, incarnation }, gpu_mib) = (self.own, self.settings.gpu_mib);
         let local_ranks = local_ranks(nics, rank);
         let (heap, file) = SharedHeap::create(local_ranks.len()).during("making shared memory")?;
@@ -177,7 +179,10 @@ impl Registration {
         let endpoint = nics.endpoint_on(rank, nics.homes_of(rank)[0]).unwrap_or(rank);
         let nic_config = NicConfig { key, endpoint, incarnation, datagram_bytes, frame_bytes };
         let nics = nics.clone();
-        Ok((Basis { nics, network, run_key, nic_config, may_poll, heap, gpu, eventfds }, file))
+        Ok((
+            Basis { nics, network, run_key, nic_config, may_poll, threads, heap, gpu, eventfds },
+            file,
+        ))
     }
 
     /// Starts the thread that meets the neighbours, and notices exits and changes of interfaces.
@@ -287,25 +292,28 @@ impl Registration {
         Ok((engine, verbs))
     }
 
-    /// Starts a thread for each of the `workers`, which use the source ports of the `first` thread.
+    /// Starts the `workers`, which use the source ports of the `first` thread.
     fn start_crew(
         &self,
         basis: &Basis,
-        engine: &mut Engine,
+        (engine, poller): (&mut Engine, &Poller),
         workers: impl Iterator<Item = (Vec<DatagramSocket>, Destination)>,
         first: &SocketSet,
     ) -> Result<Crew, Error> {
         let (Basis { nics, gpu, eventfds, .. }, rank) = (basis, self.own.rank);
         let mut crew = Crew::new(local_ranks(nics, rank).len() > 1);
+        let mut outfits = Vec::new();
         for (thread, (own, route)) in (1..).zip(workers) {
             let heap = basis.heap.sibling();
-            let peers = (Peers::new(rank, thread, heap.clone()), eventfds[thread].clone());
+            let (peers, bell) = (Peers::new(rank, thread, heap.clone()), eventfds[thread].clone());
             let mut own = SocketSet::new(own, nics.clone(), route, basis.nic_config, &heap)
                 .during("setting up epoll")?;
             own.share_source_ports(first);
-            crew.add(engine, (own, heap, gpu.as_ref()), peers, self.inbox.clone(), basis.may_poll)
-                .during("starting a worker's thread")?;
+            outfits.push(Outfit { sockets: own, heap, peers, bell });
         }
+        let threads = (basis.threads, basis.may_poll);
+        crew.start((engine, poller), outfits, gpu.as_ref(), &self.inbox, threads)
+            .during("starting a worker's thread")?;
         if basis.network.has_wires {
             engine.reserve_workers();
         }
@@ -325,7 +333,7 @@ impl Driver {
         Self {
             identity,
             seats: ProcessLocal::new(parts.crew.seats().clone()),
-            has_spare_cores: !parts.crew.is_empty(),
+            has_spare_cores: parts.crew.has_threads(),
             writers: ProcessLocal::new([
                 parts.log.writer().clone(),
                 parts.recorder.writer().clone(),

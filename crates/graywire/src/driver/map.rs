@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use graywire_engine::{Network, NicMap};
 use graywire_join::Contact;
-use graywire_join::cores::Cores;
+use graywire_join::cores::threads_for;
 use graywire_join::directory::Directory;
 use graywire_join::membership::{JobMembership, RankInfo};
 use graywire_net::Destination;
@@ -21,6 +21,8 @@ pub struct Map {
     pub route: Destination,
     /// One for each worker.
     pub worker_routes: Vec<Destination>,
+    /// How many threads run those and the engine.
+    pub threads: usize,
     pub datagram_bytes: usize,
     /// Whether each rank of this machine can have a core to poll on.
     pub may_poll: bool,
@@ -45,6 +47,7 @@ impl Map {
             network: attachment.network,
             route: Destination::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
             worker_routes: Vec::new(),
+            threads: 1,
             datagram_bytes: rank_info.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
             may_poll: false,
@@ -53,8 +56,13 @@ impl Map {
         })
     }
 
-    pub fn of_membership(membership: &JobMembership, rank: Rank, is_posing: bool) -> Self {
-        let cores = Cores::own().count;
+    pub fn of_membership(
+        membership: &JobMembership,
+        (rank, rank_info): (Rank, &RankInfo),
+        is_posing: bool,
+    ) -> Self {
+        let (cores, sharers) = (rank_info.cores, membership.ranks_beside(rank));
+        let own_threads = cores.threads(rank_info.threads, sharers);
         let nics = Arc::new(membership.map());
         let route = |sockets_of: &dyn Fn(&Contact) -> Vec<SocketAddr>| {
             let mut addresses = vec![SocketAddr::from(([0; 4], 0)); nics.endpoints() as usize];
@@ -70,12 +78,13 @@ impl Map {
         Self {
             route: route(&|it| it.nics.clone()),
             worker_routes: (0..membership.workers()).map(worker_route).collect(),
+            threads: threads_for(1 + membership.workers(), own_threads),
             nics,
             network: membership.network(),
             is_posing,
             directory: Directory::of(membership),
             datagram_bytes: membership.datagram_bytes,
-            may_poll: membership.ranks_beside(rank) <= cores,
+            may_poll: sharers <= cores.count,
         }
     }
 }

@@ -59,30 +59,19 @@ enum DriverRole {
     Parked,
 }
 
-pub fn create_pollers(
-    socket: impl AsFd,
-    others: impl AsFd,
-    eventfd: impl AsFd,
-) -> std::io::Result<(Poller, SocketInterest, OuterPoller)> {
-    let sources = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-    let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?;
-    // These two report edges, so they need never be read.
-    let edges = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, 0);
-    sources.add(eventfd, edges)?;
-    sources.add(&alarm, edges)?;
-    sources.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-    sources.add(others, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-    let interest = SocketInterest { sources: Epoll(sources.0.try_clone()?), is_open: true };
-    let outer_poller = OuterPoller {
-        outer: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
-        poller: sources.0.try_clone()?,
-        reminder: TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?,
-        duty: Mutex::new(DriverRole::Thread),
-    };
-    outer_poller.outer.add(&outer_poller.reminder, edges)?;
-    outer_poller.outer.add(&outer_poller.poller, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-    Ok((
-        Poller {
+/// For a source that reports edges, and so need never be read.
+fn edges() -> EpollEvent {
+    EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, 0)
+}
+
+/// Errors are ignored below. With valid descriptors the only one possible is an interruption, and
+/// any wake-up may be spurious anyway.
+impl Poller {
+    pub fn new() -> std::io::Result<Self> {
+        let sources = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?;
+        sources.add(&alarm, edges())?;
+        Ok(Self {
             sources,
             alarm,
             set_for: Time::NEVER,
@@ -91,15 +80,22 @@ pub fn create_pollers(
             comes_back: false,
             crowding: Crowding::default(),
             reminder_at: Time::ZERO,
-        },
-        interest,
-        outer_poller,
-    ))
-}
+        })
+    }
 
-/// Errors are ignored below. With valid descriptors the only one possible is an interruption, and
-/// any wake-up may be spurious anyway.
-impl Poller {
+    /// Lets the input of the engine or of one worker end a sleep.
+    pub fn attend(
+        &self,
+        socket: impl AsFd,
+        others: impl AsFd,
+        eventfd: impl AsFd,
+    ) -> std::io::Result<SocketInterest> {
+        self.sources.add(eventfd, edges())?;
+        self.add(socket)?;
+        self.add(others)?;
+        Ok(SocketInterest { sources: Epoll(self.sources.0.try_clone()?), is_open: true })
+    }
+
     /// Lets `source` end a sleep for as long as it is readable.
     pub fn add(&self, source: impl AsFd) -> std::io::Result<()> {
         Ok(self.sources.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0))?)
@@ -144,6 +140,18 @@ impl SocketInterest {
 }
 
 impl OuterPoller {
+    pub fn around(poller: &Poller) -> std::io::Result<Self> {
+        let this = Self {
+            outer: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            poller: poller.sources.0.try_clone()?,
+            reminder: TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?,
+            duty: Mutex::new(DriverRole::Thread),
+        };
+        this.outer.add(&this.reminder, edges())?;
+        this.outer.add(&this.poller, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+        Ok(this)
+    }
+
     pub fn wait(&self) {
         let _ = self.outer.wait(&mut [EpollEvent::empty()], EpollTimeout::NONE);
     }

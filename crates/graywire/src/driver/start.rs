@@ -94,7 +94,7 @@ impl Driver {
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 let is_posing = ports.is_posing(membership, rank);
-                let map = Map::of_membership(membership, rank, is_posing);
+                let map = Map::of_membership(membership, (rank, &ports.rank_info), is_posing);
                 if !is_posing
                     && (settings.interfaces.len() > 1 || ports.reaches_its_rail(&map, rank))
                 {

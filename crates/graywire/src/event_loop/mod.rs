@@ -72,6 +72,14 @@ impl Turn {
         Self { at, had_input, wake, coalesce }
     }
 
+    /// This one and a `later` one of the same thread, taken as one. Only the first decides on naps.
+    #[must_use]
+    pub fn and(self, later: Self) -> Self {
+        let wake = if later.has_work() { self.at } else { self.wake.min(later.wake) };
+        let coalesce = self.coalesce.map(|it| it.min(wake));
+        Self { at: self.at, had_input: self.had_input || later.had_input, wake, coalesce }
+    }
+
     /// Whether the next is due at once.
     pub fn has_work(&self) -> bool {
         self.wake <= self.at

@@ -1,0 +1,3 @@
+# Unequal servers
+
+The runs are being added.
