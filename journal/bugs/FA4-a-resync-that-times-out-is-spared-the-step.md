@@ -1,6 +1,6 @@
 # FA4: A resync that times out lets a skipping loop mix steps
 
-**State:** partly mended. A shrink's own timeout still calls for no step.
+**State:** mended.
 
 **Found by.** A tester of the first fix of NA9.
 
@@ -8,8 +8,9 @@
 
 **Cause.** The fix counted only `recover`, and spared a shrink.
 
-**Fix.** The timeout of any join with no step calls for a step, whatever follows. To count a shrink's timeout too was tried, and refused the sound retries of nine tests. A loop that skips a step for that timeout, and gives the shrunk communicator no step, still mixes two.
+**Fix.** The timeout of any join with no step calls for a step, whatever follows. A shrink's timeout was at first left out, since it refused the sound retries of some tests.
+But a retry makes the same calls as a loop that skips a step for that timeout, so it now counts too. The manual's loop already gives the shrunk communicator a step.
 
-**Test.** `crates/engine/tests/job/histories.rs`, `a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step` and `known_issue_a_shrink_that_times_out_calls_for_no_step`.
+**Test.** `crates/engine/tests/job/histories.rs`, `a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step` and `so_does_a_shrink_that_times_out`.
 
-**Cost.** None.
+**Cost.** A program that tries a shrink again must then call `resync(step)`, or set `retry_in_place`.

@@ -8,7 +8,7 @@
 
 **Cause.** That error has no place in the count of calls, so nothing evened it out.
 
-**Fix.** A caller that has heard it needs a step. A shrink's own timeout is exempt: to count that too failed ten more tests of sound shrinks. A blocking call's own recovery is exempt, since that call is counted.
+**Fix.** A caller that has heard it needs a step. [A shrink's own timeout](FA4-a-resync-that-times-out-is-spared-the-step.md) was exempt at first. A blocking call's own recovery is exempt, since that call is counted.
 
 **Test.** `crates/engine/tests/job/histories.rs`, `a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step`.
 

@@ -89,8 +89,8 @@ pub(super) struct Usage {
     /// Whether it has heard one since the job's last resync.
     has_erred: bool,
     retry: Retry,
-    /// The last request to join with no step. Its timeout has no place in the count, and no peer
-    /// need have had one.
+    /// The last request to join or shrink with no step. Its timeout has no place in the count, and
+    /// no peer need have had one.
     recovery: Option<Ticket>,
     /// Each origin's last resync with a step, if that has failed or has followed a mismatch. The
     /// caller may have yet to go to that step, and only another can show where it is.
@@ -183,7 +183,7 @@ impl Engine {
             }
         }
         self.usage.open.insert(ticket, (id, request.stream()));
-        if let Request::Join | Request::Resync = request {
+        if let Request::Join | Request::Resync | Request::Shrink { .. } = request {
             self.usage.recovery = Some(ticket).filter(|_| self.has_joined(id));
         }
         self.usage.retry = match (self.usage.retry, request) {

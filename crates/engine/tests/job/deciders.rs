@@ -52,6 +52,7 @@ fn once_every_decider_has_exited_the_rest_shrink_only_together() {
     let rest = all_but(&job, &DECIDERS);
     assert_eq!(shrink(&mut job, WORLD, &rest[1..]), Err(Error::TimedOut(DEADLINE)));
     let group = shrink(&mut job, WORLD, &rest).unwrap();
+    resync(&mut job, group, &rest);
     assert_sums(&mut job, group, &rest);
     shrink(&mut job, group, &rest[1..]).unwrap();
 }

@@ -6,7 +6,7 @@ use graywire_wire::Rank;
 use crate::counting::{MOMENT, WORLD, add};
 use crate::harness::Job;
 use crate::heard::{ALL, fail, give, open, replace};
-use crate::shrinks::{assert_sums, shrink};
+use crate::shrinks::{assert_sums, resync, shrink};
 
 /// Step 10 has failed on `members`, who have repeated it by themselves.
 fn repeated_by(members: [Rank; 2]) -> Job {
@@ -127,14 +127,17 @@ fn a_recovery_that_times_out_stops_one_caller_alone_and_so_calls_for_a_step() {
     }
 }
 
-/// FA4.
+/// FA4. Rank 0 may have skipped a step for its timeout, and rank 1 has had none.
 #[test]
-#[should_panic(expected = "no step")]
-fn known_issue_a_shrink_that_times_out_calls_for_no_step() {
+fn so_does_a_shrink_that_times_out() {
     let mut job = Job::new(3, 1);
     assert!(matches!(shrink_alone(&mut job), Err(Error::TimedOut(_))));
     let pair = shrink(&mut job, WORLD, &[0, 1]).unwrap();
-    assert!(job.engine(0).must_resync(pair), "no step is asked for");
+    for ticket in [0, 1].map(|it| add(&mut job, it, pair, 1)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::ResyncNeeded));
+    }
+    resync(&mut job, pair, &[0, 1]);
+    assert_sums(&mut job, pair, &[0, 1]);
 }
 
 fn shrink_alone(job: &mut Job) -> Result<Done, Error> {

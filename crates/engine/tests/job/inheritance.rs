@@ -88,7 +88,7 @@ fn shrink_in_vain(job: &mut Job, parent: GroupId) {
 
 #[test]
 fn a_shrink_that_is_tried_again_at_once_fences_nobody() {
-    let mut job = Job::new(5, 1);
+    let mut job = Job::retrying_in_place(5, 1);
     shrink_in_vain(&mut job, WORLD);
     let group = shrink(&mut job, WORLD, &[3, 4]).unwrap();
     assert_sums(&mut job, group, &[3, 4]);
@@ -96,7 +96,7 @@ fn a_shrink_that_is_tried_again_at_once_fences_nobody() {
 
 #[test]
 fn a_shrink_that_once_timed_out_does_not_forget_a_resync_that_was_missed_since() {
-    let mut job = Job::new(5, 1);
+    let mut job = Job::retrying_in_place(5, 1);
     shrink_in_vain(&mut job, WORLD);
     regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
     (0..4).for_each(|rank| job.set_paused(rank, false));
@@ -108,7 +108,7 @@ fn a_shrink_that_once_timed_out_does_not_forget_a_resync_that_was_missed_since()
 /// The whole job's count is far below the one that the first try took from the shrunk job.
 #[test]
 fn nor_that_its_members_have_stopped_at_different_calls_of_another_communicator() {
-    let mut job = Job::new(6, 1);
+    let mut job = Job::retrying_in_place(6, 1);
     let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4]).unwrap();
     (0..3).for_each(|_| assert_sums(&mut job, first, &[0, 1, 2, 3, 4]));
     shrink_in_vain(&mut job, first);

@@ -115,6 +115,7 @@ fn a_shrink_that_not_all_its_members_ask_for_wins_nothing() {
     let late = job.submit(1, WORLD, Request::Shrink { origin: WORLD, ranks: vec![1, 2] });
     assert_eq!(job.wait(late).result, Err(Error::TimedOut(DEADLINE)));
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    resync(&mut job, group, &[0, 1]);
     assert_sums(&mut job, group, &[0, 1]);
 }
 
