@@ -56,6 +56,14 @@ than it is the same process.
 | A process that is its own task gives no count | It may be the first trial of a loop that is not seen, and is then summed with the others' second. And `ssh` puts a shell above it anyway |
 | Any lasting ancestor below the task is the rank's own loop | It refuses a script that starts all the ranks, if another script has started that one |
 
+## Any program may be a loop
+
+With no launcher, the line went only through processes that looked like wrappers, and so a loop that did not was a wrong sum. The default is now the other way round: every ancestor of the same session
+is a wrapper. What had spoken against "every ancestor" was the servers, and those give their children new sessions. An interactive shell does not, but it gives each command a process group, and the line ends there.
+
+The process group alone was weighed as the bound. `timeout` makes one of its own, which would hide the loop above it. A long-lived program that keeps its children in its session, such as a notebook's
+kernel or some runners of CI, now counts their runs. If it loses one rank's run there, that port needs a `GRAYWIRE_ATTEMPT` until it is started again.
+
 ## The cost
 
 - `python a.py || python a.py`, with no name, is refused if the first run ended on one rank before it joined. Gloo runs that. So is a wrapper that runs the

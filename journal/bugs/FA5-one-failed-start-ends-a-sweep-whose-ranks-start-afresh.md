@@ -14,4 +14,4 @@
 
 **Cost.** None is known.
 
-**What is open.** The sweep is still refused if its loop starts a rank by `ssh`, by `docker run` or through another program that is not seen. That rank has what the first run of a loop of its own has, and to let it in would sum that first trial with rank 0's second. The error names the remedy, a `GRAYWIRE_ATTEMPT` for each trial. `test_known_issue_or_if_it_starts_one_through_a_server` shows it.
+**What is open.** The sweep is still refused if its loop starts a rank by `ssh`, by `docker run` or through another server, which gives it a new session. A helper in the loop's own session is now seen. That rank has what the first run of a loop of its own has, and to let it in would sum that first trial with rank 0's second. The error names the remedy, a `GRAYWIRE_ATTEMPT` for each trial. The second case of `test_or_if_it_starts_one_through_another_program` shows it.

@@ -10,8 +10,11 @@
 
 **Fix.** The line goes on through a process that names a script below it. Ranks are fresh only if [their nearest ancestor that has lasted since the last run](../counting-runs.md#a-wrong-guess) is the same.
 
-**Test.** `python/tests/test_wrappers_by_hand.py`, `test_fa6_a_rank_whose_own_loop_has_lost_a_trial_is_refused` and the one after it.
+That still missed `make`, a Python script of another name, and `timeout sh trial.sh` with an `exec`. So the line now has [every process of the session](../counting-runs.md#any-program-may-be-a-loop), whatever it is, up to an interactive shell.
 
-**Cost.** A script that starts all the ranks, and then only one of them again after a run without a job, needs a `GRAYWIRE_ATTEMPT`.
+**Test.** `python/tests/test_wrappers_by_hand.py`, `test_fa6_a_rank_whose_own_loop_has_lost_a_trial_is_refused` and the two after it.
 
-**What is open.** A loop is not seen if it, or a process below it, is no shell and has neither the `RANK` nor a script's name: `make`, a Python script of another name, or `timeout sh trial.sh` once that script has used `exec`. Two trials can then be summed. Such a process looks like a notebook's server, for which a final refusal would be wrong. `test_known_issue_so_is_one_whose_loop_is_another_program` shows it.
+**Cost.** A script that starts all the ranks, and then only one of them again after a run without a job, needs a `GRAYWIRE_ATTEMPT`. So does a supervisor in any language. A refusal lasts as long as the session's outermost process, for that store.
+
+**What is open.** A loop that is no shell, has neither the `RANK` nor a script's name, and gives each run a new session is not seen. Two trials can then be summed. Its processes are those of `sshd`, `tmux` or a cluster's daemon, for which a final refusal would be wrong.
+The last case of `test_so_is_one_whose_loop_is_another_program` shows it.

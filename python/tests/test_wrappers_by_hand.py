@@ -71,15 +71,28 @@ def test_so_is_one_whose_loop_is_in_the_script_that_started_the_other(site):
     assert_refused(site)
 
 
-@known("FA6: a loop that is no shell, and has neither the RANK nor the script's name, is not seen")
-def test_known_issue_so_is_one_whose_loop_is_another_program(site):
+OWN_SESSION = known("FA6: a loop that gives each run a new session looks like a server")
+
+
+@pytest.mark.parametrize(
+    "run",
+    [
+        "subprocess.call([sys.executable, 'script.py', sys.argv[1]])",
+        "os.system(f'timeout 600 $PYTHON script.py {sys.argv[1]}; true')",
+        "subprocess.call(['timeout', '600', 'sh', 'trial.sh', sys.argv[1]])",
+        pytest.param(
+            "subprocess.call([sys.executable, 'script.py', sys.argv[1]], start_new_session=True)",
+            marks=OWN_SESSION,
+        ),
+    ],
+    ids=["call", "system", "exec", "known issue in new sessions"],
+)
+def test_so_is_one_whose_loop_is_another_program(site, run):
     (site.folder / "sweep.py").write_text(
-        "import os, subprocess, sys\n"
-        "for it in '1', '1000':\n"
-        "    os.environ['VALUE'] = it\n"
-        "    subprocess.call([sys.executable, 'script.py', sys.argv[1]])\n"
+        f"import os, subprocess, sys\nfor os.environ['VALUE'] in '1', '1000':\n    {run}\n"
     )
-    start(site, SLIPS, all=EACH, sweep="$PYTHON sweep.py $1; true")
+    sweep, trial = "$PYTHON sweep.py $1; true", "exec $PYTHON script.py $1"
+    start(site, SLIPS, all=EACH, sweep=sweep, trial=trial)
     assert_refused(site)
 
 
@@ -99,10 +112,15 @@ def test_or_if_the_script_starts_them_all(site):
     sweep_afresh(site, "$PYTHON script.py $it 0 & timeout 600 $PYTHON script.py $it 1; wait")
 
 
-@known("FA5: a rank that is started from afar looks like the first run of a loop of its own")
-def test_known_issue_or_if_it_starts_one_through_a_server(site):
-    afar = (
-        "import os, subprocess, sys; subprocess.call([sys.executable, 'script.py', *sys.argv[1:]])"
+FROM_AFAR = known("FA5: a rank that is started from afar looks like a loop's first run")
+
+
+@pytest.mark.parametrize(
+    "is_server", [False, pytest.param(True, marks=FROM_AFAR)], ids=["helper", "known issue"]
+)
+def test_or_if_it_starts_one_through_another_program(site, is_server):
+    (site.folder / "afar.py").write_text(
+        "import subprocess, sys\n"
+        f"subprocess.call([sys.executable, 'script.py', *sys.argv[1:]], start_new_session={is_server})"
     )
-    (site.folder / "afar.py").write_text(afar)
     sweep_afresh(site, "$PYTHON script.py $it 0 & $PYTHON afar.py $it 1; wait")

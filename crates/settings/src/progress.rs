@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Places in [`stat`].
 pub const PARENT: usize = 1;
+pub const GROUP: usize = 2;
+pub const SESSION: usize = 3;
 pub const CHILDRENS_FAULTS: usize = 8;
 pub const START_TICKS: usize = 19;
 /// More page faults than a shell's `mkdir` or `hostname` takes, and fewer than Python's start.

@@ -14,7 +14,7 @@ use graywire_os::host::{Ancestor, ancestors, digest, stat, ticks_since_boot};
 use serde::{Deserialize, Serialize};
 
 use crate::notes;
-use crate::progress::{START_TICKS, command_line, field};
+use crate::progress::{GROUP, SESSION, START_TICKS, command_line, field};
 
 const OUT_OF_STEP: &str = "the ranks' wrappers are out of step, and two trials could be summed; \
     start the wrappers again, or give each job a GRAYWIRE_ATTEMPT of its own, which its retries keep";
@@ -71,11 +71,15 @@ impl Wrapper {
         Self { task, parent, topic: topic(&words.join("\0")), rank: None }
     }
 
-    /// With no launcher, it is the scripts' shells above this process, whatever has its `rank`, and
-    /// whatever names a script below it, as `timeout` does, or a rank that has started this one.
+    /// With no launcher, any process of this one's session may be a loop, up to an interactive shell.
+    /// A server gives what it starts a new session. So beyond that it is only scripts' shells,
+    /// whatever has this `rank`, and whatever names a script below it, as `sudo` does.
     pub(crate) fn around(script: Option<&str>, rank: u32) -> Self {
         let mut scripts = BTreeSet::from_iter(script.map(file_name));
+        let mut below = std::process::id();
         let mut is_inside = |it: &Ancestor| {
+            let below = std::mem::replace(&mut below, it.pid);
+            let shares = |place| field(it.pid, place) == field(below, place);
             let words = command_line(it.pid);
             let script = words.iter().skip(1).find(|it| !it.starts_with('-'));
             let is_shell =
@@ -83,7 +87,9 @@ impl Wrapper {
             let mut named = words.iter().flat_map(|it| it.split_whitespace().chain([it.as_str()]));
             let names_script = named.any(|it| scripts.contains(&file_name(it)));
             scripts.extend(script.filter(|_| is_shell).map(|it| file_name(it)));
-            is_shell && script.is_some()
+            // An interactive shell gives each command a process group.
+            shares(if is_shell { GROUP } else { SESSION })
+                || is_shell && script.is_some()
                 || names_script
                 || it.environment.get("RANK") == Some(&rank.to_string())
         };
