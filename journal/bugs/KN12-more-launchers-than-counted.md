@@ -10,6 +10,17 @@
 
 **Fix.** None can prevent that. Without a cut, more launchers are only spares. Two leaders that meet while both hold leases now become one.
 
+**An attempt.** Launchers that are all new could be held to more than a quorum. [A patch](../first-job-needs-all.patch) has a run's first job wait for every launcher. These are the jobs in virtual time, with two hosts and a spare:
+
+| Launchers | Today | With the patch |
+|---|--:|--:|
+| Two more, behind a cut | 2 | 1 |
+| Three more | 2 | 2 |
+| None more, and the spare never comes | 1 | 0 |
+
+It only moves the bound, and one dead spare then keeps a run from starting. No rule can do better: whatever set of launchers may start a run, as many again behind a cut have the same command and hear the same messages.
+A lease from a store is no help either, since launchers have no store but each other.
+
 **Test.** `test_more_launchers_than_were_counted_on_come_to_one_job`, in `test_run_peers.py`.
 
 **Cost.** The weaker side's steps are lost.
