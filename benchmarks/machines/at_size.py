@@ -2,7 +2,8 @@
 """Direct mode with several ranks on each of many servers. It needs root, `ip` and `nft`.
 
 Run it on every server, with the same arguments but for `--index`, or have `spread` do that in
-namespaces. Server 0 prints a line of JSON for each start, event and end. A job is
+namespaces. Server 0 sums up each start, event and end in a few lines, and with `--keep` also writes
+all that it saw to `events.jsonl`. A job is
 
     [N*]RANKS:BYTES:GAP_MS:DEADLINE_S:resync|shrink|mesh|torch:EVENT,N*EVENT,...[:DETECTION=off]...
 
@@ -16,8 +17,15 @@ The last are variables, without `GRAYWIRE_`. `power@63` names an event's server.
     storm@N       N gray or dead links, 0.4 s apart, each timed to its last payload
     leaf@N        one rail of N servers loses 0.5%, as under a sick switch
 
-With `WATCHERS=N` only N servers judge their links, and the others merely answer. The events fall on
-those N. It needs a build with `sample.patch`, and is for hosts that cannot carry every server's probes.
+With `-` for the gap the ranks are idle after one step, and `none` shows what they send then.
+
+With `AGENTS=on` an agent runs at each end of each server's cables, and with `AGENTS=N` it has that
+`--probe-rate`. If any job has agents, every job's NICs are cabled to a leaf on their own machine,
+where the faults fall. Only a link that is to be struck then carries its frames one by one.
+It needs Linux 6.6. `power` cuts all of a server's cables, and leaves its agent running.
+
+With `WATCHERS=N` the events fall on servers 1 to N, and only those have agents. In a build with
+`sample.patch` the others' hosts merely answer. It is for machines that cannot carry all the probes.
 """
 
 import argparse
@@ -25,6 +33,7 @@ import itertools
 import json
 import os
 import random
+import secrets
 import signal
 import time
 from collections import Counter, defaultdict
@@ -33,9 +42,13 @@ from typing import Any
 
 import network
 import onsets
+import summary
+import verdicts
+from agents import Agents
 from digest import describe, merge, spans
 from echoes import Echoes
 from job import Machine, Pauses, Process, parse_arguments, repeated
+from usage import COLUMNS, Usage
 
 RAILS = range(len(network.NICS))
 #: How long each event lasts. The others outlast the deadline.
@@ -47,7 +60,7 @@ class Rank(Process):
         seat = {"RANK": str(number), "LOCAL_RANK": str(number % job.ranks_each)}
         super().__init__(["nice", "-n", "15", *job.command], job.machine.variables | seat)
         self.number, self.offset = number, job.exchange.offset
-        self.reported, self.frames = 0, 0
+        self.reported, self.frames, self.is_idle = 0, 0, job.is_idle
 
     def news(self) -> list[dict]:
         return [it | {"at": it["at"] + self.offset} for it in self.lines() if "at" in it][
@@ -55,6 +68,8 @@ class Rank(Process):
         ]
 
     def has_stepped(self, since: float) -> bool:
+        if self.is_idle:
+            return any("step" in it and not it["error"] for it in self.lines())
         steps = [it for it in self.news() if "step" in it and it["at"] > since]
         return [it["error"] for it in steps[-2:]] == [None, None]
 
@@ -68,6 +83,7 @@ class Job:
             text,
         )
         each, size, gap_ms, deadline, self.mode, events, *settings = text.split(":")
+        self.megabytes, self.is_idle = int(size) / 1e6, gap_ms == "-"
         self.command = [machine.program("checked_steps"), size, gap_ms, self.mode]
         if self.mode == "torch":
             self.command = [machine.args.python, machine.program("torch_steps.py"), size, gap_ms]
@@ -79,17 +95,20 @@ class Job:
         variables = {"JOIN_TIMEOUT": "600", "DEADLINE": deadline} | dict(
             it.split("=") for it in settings
         )
-        watchers = int(variables.pop("WATCHERS", 0))
+        watchers, agents = int(variables.pop("WATCHERS", 0)), variables.pop("AGENTS", None)
         variables = {f"GRAYWIRE_{name}": it for name, it in variables.items()}
         machine.begin_job(WORLD_SIZE=str(machine.size * self.ranks_each), **variables)
         self.store_port = machine.port + 1
-        others = range(1, machine.size)
-        self.victims = random.Random(self.store_port).sample(others, watchers or len(others))
+        others = range(1, 1 + watchers if watchers else machine.size)
+        self.victims = random.Random(self.store_port).sample(others, len(others))
+        self.agents, key = None, self.exchange.broadcast(secrets.token_hex(16))
         if watchers and machine.index not in self.victims:
             machine.variables["ONLY_ANSWERS"] = "1"
+        elif agents:
+            self.agents = Agents(machine, key, [] if agents == "on" else ["--probe-rate", agents])
         self.ranks: list[Rank] = []
         self.ended: list[Rank] = []
-        self.faulty: set[int] = set()
+        self.ledger = verdicts.Ledger()
         self.outcomes: dict[str, Counter] = defaultdict(Counter)
         self.wrong = 0
         if machine.index == 0:
@@ -115,41 +134,72 @@ class Job:
             if is_well or is_late:
                 return is_well
 
-    def totals(self) -> dict[str, int]:
-        times = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-        totals = self.machine.network.counts() | {"idle": times[3], "all": sum(times)}
+    def totals(self) -> dict[str, float]:
+        links, agents = self.machine.network, self.agents.processes if self.agents else []
+        totals = {"seconds": time.monotonic(), "packets": links.packets_tunnelled()}
+        totals["on_cables"] = links.counts()["packets"]
+        if self.machine.args.wire:
+            name, _, devices = self.machine.args.wire.partition("@")
+            totals["on_wire"] = network.sent_by([name], Path(devices).read_text())["packets"]
+        for name, processes in (("ranks", self.ranks), ("agents", agents)):
+            usage = dict(
+                zip(COLUMNS, Usage([it.popen.pid for it in processes]).read(), strict=True)
+            )
+            totals[name] = (usage["ranks_user"] + usage["ranks_system"]) / 100
+        totals |= {name: usage[name] for name in COLUMNS[:8]}
         return totals | (network.store_counts() if self.machine.index == 0 else {})
+
+    def costs(self, since: dict[str, float], steps: int) -> dict[str, dict]:
+        """What this server has sent and used, and its machine."""
+        counts = {
+            "packets_a_second": since["packets"],
+            "agents_frames_a_second": since["on_cables"] - since["packets"],
+            "machines_packets_a_second": since.get("on_wire", 0),
+            # A process that has ended takes its time with it.
+            "ranks_cores": max(0, since["ranks"]),
+            "agents_cores": max(0, since["agents"]),
+        }
+        rates = {name: it / since["seconds"] for name, it in counts.items()}
+        if steps:
+            rates["packets_a_mb"] = since["packets"] / steps / self.megabytes
+        ticks = {name: since[name] for name in COLUMNS[:8]}
+        shares = {name: it / max(1, sum(ticks.values())) for name, it in ticks.items()}
+        shares["busy"] = 1 - shares["idle"]
+        tables = {"rates": rates, "shares": shares}
+        return {key: {name: [it] for name, it in table.items()} for key, table in tables.items()}
 
     def observe(self, link: int | None) -> dict:
         """What this server has seen since it last looked."""
         before, self.before = self.before, self.totals()
         since = {key: it - before[key] for key, it in self.before.items()}
         seen, records = {"left": [], "frames": [], "exited": []}, []
+        lefts: dict[str, dict[int, float]] = defaultdict(dict)
         for rank in self.ranks + self.ended:
             records += (news := rank.news())
             rank.reported += len(news)
             seen["left"] += [it["at"] for it in news if it.get("left", "") == link][:1]
+            for it in (it for it in news if "left" in it):
+                lefts[str(it["left"])].setdefault(rank.number, it["at"])
             frames = max([rank.frames, *(it.get("frames") or 0 for it in news)])
             seen["frames"], rank.frames = [*seen["frames"], frames - rank.frames], frames
             if rank in self.ranks and rank.popen.poll():
                 seen["exited"].append([rank.number, rank.popen.returncode, rank.log()[-200:]])
-        lefts: dict[str, list[float]] = defaultdict(list)
-        for it in records:
-            if "left" in it:
-                lefts[str(it["left"])].append(it["at"])
-        # Each rank's first time, unless one left the link twice before another had.
-        seen["lefts"] = {key: sorted(it)[: self.ranks_each][-1:] for key, it in lefts.items()}
+        seen["lefts"] = {
+            key: [(max(it.values()), self.machine.index)] * (len(it) == self.ranks_each)
+            for key, it in lefts.items()
+        }
+        seen["verdicts"] = [verdicts.of_rank(it) for it in records if "verdict" in it]
+        seen["verdicts"] += self.agents.take_verdicts() if self.agents else []
         pauses, self.pauses.found = self.pauses.found, []
         return (
             seen
             | self.echoes.take()
+            | self.costs(since, sum("step" in it for it in records) // self.ranks_each)
             | {
                 "steps": spans(records, "step"),
                 "did": spans(records, "did"),
                 "wrong": sum(it.get("wrong", 0) for it in records),
-                "verdicts": [it["verdict"]["link"] for it in records if "verdict" in it],
                 "packets": [since["packets"]],
-                "busy": [1 - since["idle"] / max(1, since["all"])],
                 "pauses": [seconds for _, seconds in pauses],
                 "store": {key[6:]: it for key, it in since.items() if key.startswith("store_")},
             }
@@ -163,7 +213,13 @@ class Job:
         for key, rows in seen["steps"].items():
             number, _, how = key.partition("|")
             self.outcomes[number][how.split()[0]] += sum(it[0] for it in rows)
-        print(json.dumps(event | describe(seen, link, self.faulty)), flush=True)
+        self.say(event | describe(seen, link, self.ledger))
+
+    def say(self, line: dict) -> None:
+        if self.machine.args.keep:
+            with (self.machine.args.keep / "events.jsonl").open("a") as file:
+                print(json.dumps(line), file=file)
+        print(summary.of(line), flush=True)
 
     def kill(self, ranks: list[Rank]) -> None:
         for rank in ranks:
@@ -202,13 +258,20 @@ class Job:
             self.ranks += [Rank(self, it.number) for it in lost]
         return noted
 
+    def expose(self, rails: list[int], is_exposed: bool) -> None:
+        """Has these cables carry their frames one by one, or in trains again."""
+        if rails and self.machine.network.leaf:
+            self.machine.network.segment_early(is_exposed, rails)
+
     def strike(self, kind: str, count: int) -> bool:
-        plan = onsets.storm(self.victims, count) if kind == "storm" else onsets.sick_leaf(count)
-        self.faulty |= {it.link for it in plan}
-        began, own = self.meet(), [it for it in plan if it.server == self.machine.index]
+        plan = {"storm": onsets.storm, "leaf": onsets.sick_leaf}[kind](self.victims, count)
+        own = [it for it in plan if it.server == self.machine.index]
+        self.expose([it.rail for it in own], True)
+        began = self.meet()
         struck = [onsets.suffer(self.machine.network, self.exchange, it, began) for it in own]
         self.exchange.sleep_until(healed := began + plan[-1].after_s + onsets.LASTS_S)
         event = {"event": kind, "goes_on": self.wait_for_steps(healed)}
+        self.expose([it.rail for it in own], False)
         self.report(event, {"onsets": [began], "struck": struck})
         return event["goes_on"]
 
@@ -218,24 +281,29 @@ class Job:
         rail, is_link = number // 2 % len(RAILS), kind in ("gray", "dead")
         ways = [("up", "down")[number % 2]] if kind == "gray" else ["up", "down"]
         rails = [rail] if is_link else [] if kind == "none" else RAILS
-        self.faulty |= {victim * len(RAILS) + it for it in rails}
         chains = [f"{way}{it}" for way in ways for it in rails if is_link or kind == "power"]
+        exposed = [rail] if kind == "gray" and victim == self.machine.index else []
+        self.expose(exposed, True)
         onset = self.meet()
         healed = onset + (SECONDS[kind] or self.deadline + 1)
+        for it in rails:
+            self.ledger.note(victim * len(RAILS) + it, onset, healed)
         noted = self.suffer(kind, chains, onset, healed) if victim == self.machine.index else {}
         self.exchange.sleep_until(healed)
         event = {"event": kind, "victim": victim, "goes_on": self.wait_for_steps(healed)}
+        self.expose(exposed, False)
         self.report(event, noted, victim * len(RAILS) + rail if is_link else None)
         return event["goes_on"]
 
     def run(self) -> None:
+        ports = self.reduce(self.agents.wait_for_links() if self.agents else {})
         size, first, began = self.machine.size, self.machine.index * self.ranks_each, self.meet()
         self.echoes.take()
         self.exchange.sleep_until(began)
         self.ranks = [Rank(self, first + it) for it in range(self.ranks_each)]
         is_well = self.wait_for_steps(began)
         event = {"event": "start", "servers": size, "job": self.text, "goes_on": is_well}
-        self.report(event, {"onsets": [began]})
+        self.report(event | {"agents": ports}, {"onsets": [began]})
         victims = itertools.cycle(self.victims)
         for number, event in enumerate(self.events):
             kind, _, victim = event.partition("@")
@@ -255,18 +323,21 @@ class Job:
         if keep and self.ranks:
             with (keep / f"{self.machine.index}.log").open("a") as file:
                 print(self.text, self.ranks[0].log()[-8000:], sep="\n", file=file)
+                for agent in self.agents.processes if self.agents else []:
+                    print(agent.log()[-4000:], file=file)
         if self.machine.index == 0:
             results = sum(it.total() for it in self.outcomes.values())
             split = sum({"OK", "Failed"} <= set(it) for it in self.outcomes.values())
             line = {"event": "total", "results": results, "wrong": self.wrong, "split": split}
-            print(json.dumps(line), flush=True)
+            self.say(line)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("--keep", type=Path, help="where one rank's log of each server goes")
+    parser.add_argument("--keep", type=Path, help="a folder for the events, and some logs")
+    parser.add_argument("--wire", metavar="NAME@FILE", help="a shared tunnel, and its net/dev")
     parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
     parser.add_argument("--python", default="python3", help="one that has PyTorch and Graywire")
     parser.add_argument("--keep-open", type=float, metavar="S", help="use idle paths this often")
@@ -274,11 +345,11 @@ def main() -> None:
     parser.set_defaults(agents=False)
     args = parse_arguments(parser)
     os.nice(-15)
-    machine = Machine(args)
+    machine = Machine(args, with_leaf=any(":AGENTS=" in it for it in args.jobs))
     if args.keep_open:
         network.keep_paths_open(args.hosts, args.index, args.keep_open)
     try:
-        machine.network.segment_early(True)
+        machine.network.segment_early(not machine.network.leaf)
         echoes = Echoes(args.hosts, args.index, args.port)
         for text in repeated(args.jobs):
             job = Job(machine, echoes, text)
@@ -286,6 +357,8 @@ def main() -> None:
                 job.run()
             finally:
                 job.kill(job.ranks)
+                if job.agents:
+                    job.agents.end()
     finally:
         machine.network.remove()
 

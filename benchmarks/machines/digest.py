@@ -6,6 +6,7 @@ from typing import Any
 
 from faults import outcome
 from onsets import judge
+from verdicts import Ledger
 
 
 def merge(one: Any, two: Any) -> Any:
@@ -20,6 +21,12 @@ def spread(values: list[float]) -> list[float]:
     return [round(it, 3) for it in (statistics.median(values), max(values))] if values else []
 
 
+def percentiles(values: list[float]) -> list[float]:
+    """The median, the 99th percentile and the most."""
+    values = sorted(values)
+    return [values[(len(values) * it - 1) // 100] for it in (50, 99, 100)] if values else []
+
+
 def spans(records: list[dict], key: str) -> dict[str, list]:
     """For each call and outcome: one server's ranks, last call, last return and longest wait."""
     groups = defaultdict(list)
@@ -30,7 +37,7 @@ def spans(records: list[dict], key: str) -> dict[str, list]:
     return {name: [[len(it), *map(max, zip(*it, strict=True))]] for name, it in groups.items()}
 
 
-def describe(seen: dict, link: int | None, faulty: set[int]) -> dict:
+def describe(seen: dict, link: int | None, ledger: Ledger) -> dict:
     """Times are from the event's onset. A pair of figures is a median and a maximum."""
     onset, line = max(seen["onsets"]), {}
 
@@ -53,12 +60,16 @@ def describe(seen: dict, link: int | None, faulty: set[int]) -> dict:
         line["left_ms"] = spread([1e3 * (it - onset) for it in seen["left"]])
         line["left_by"] = len(seen["left"])
     if seen["struck"]:
-        line |= judge(seen["struck"], seen["lefts"])
-    line["false_verdicts"] = sum(it not in faulty for it in seen["verdicts"])
+        line["each"] = judge(seen["struck"], seen["lefts"], seen["verdicts"], len(seen["packets"]))
+    for it in seen["struck"]:
+        ledger.note(it["link"], it["at"], it["ended"])
+    line["false_verdicts"] = ledger.find_false(seen["verdicts"], onset)
+    line["healthy_links_left"] = sum(not ledger.faults[int(it)] for it in seen["lefts"])
     line["rank_frames"], line["server_packets"] = spread(seen["frames"]), spread(seen["packets"])
-    line["machines"] = {
-        "busy": spread(seen["busy"]),
-        "echo_ms": spread(seen["trips_ms"]),
+    line |= {name: spread(it) for name, it in seen["rates"].items()}
+    line["machines"] = {name: spread(it) for name, it in seen["shares"].items()} | {
+        "echo_ms": percentiles(seen["trips_ms"]),
+        "echoes": seen["echoes"],
         "echoes_unanswered": seen["echoes"] - len(seen["trips_ms"]),
         "pause_s": spread(seen["pauses"]),
     }

@@ -40,9 +40,9 @@ def repeated(words: list[str]) -> list[str]:
 
 
 class Machine:
-    def __init__(self, args: argparse.Namespace):
+    def __init__(self, args: argparse.Namespace, with_leaf: bool = False):
         self.args, self.index, self.size = args, args.index, len(args.hosts)
-        self.network = Network(args.hosts, args.index, args.mtu, args.agents)
+        self.network = Network(args.hosts, args.index, args.mtu, with_leaf)
         self.exchange = Exchange(args.hosts, args.index, args.port)
         self.port, self.variables = args.port, {}
 
@@ -63,11 +63,10 @@ class Machine:
             "GRAYWIRE_KEY": self.exchange.broadcast(secrets.token_hex(16)),
             "GRAYWIRE_LAUNCH": str(self.port),
             "GRAYWIRE_INTERFACES": ",".join(NICS),
-            "GRAYWIRE_DETECTION": "off" if self.args.agents else "host",
             "GRAYWIRE_DEADLINE": "30",
             "GRAYWIRE_JOIN_TIMEOUT": "30",
             "GRAYWIRE_FLIGHTS": "off",
-        }
+        } | ({"GRAYWIRE_DETECTION": "off"} if self.args.agents else {})
         self.variables = defaults | dict(os.environ) | {"TMPDIR": self.folder.name} | variables
         return self.exchange.barrier()
 

@@ -17,14 +17,13 @@ With `@FILE` it reads arguments from a file, such as `phases`, which is the whol
 
 import argparse
 import json
-import os
 import secrets
-import tempfile
 
 import costs
 import faults
 import race
-from job import Machine, Process, parse_arguments, repeated
+from agents import Agents
+from job import Machine, parse_arguments, repeated
 from network import keep_paths_open
 
 
@@ -43,14 +42,6 @@ def run_phase(machine: Machine, phase: str) -> dict | None:
     raise SystemExit(f"there is no phase {phase}")
 
 
-def start_agents(machine: Machine, key_file) -> list[Process]:
-    """One for the host and one for its leaf, at the priority that the systemd unit gives them."""
-    print(machine.exchange.broadcast(secrets.token_hex(16)), file=key_file, flush=True)
-    agent = ["nice", "-n", "-20", machine.program("graywire"), "agent", "--key-file", key_file.name]
-    commands = [[*agent, "n0", "n1"], [*machine.network.leaf, *agent, "p0", "p1"]]
-    return [Process(command, dict(os.environ)) for command in commands]
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__,
@@ -63,23 +54,23 @@ def main() -> None:
     parser.add_argument("--keep-open", type=float, metavar="S", help="use idle paths this often")
     parser.add_argument("phases", nargs="+")
     args = parse_arguments(parser)
-    machine = Machine(args)
+    machine = Machine(args, with_leaf=args.agents)
     if args.keep_open:
         keep_paths_open(args.hosts, args.index, args.keep_open)
-    with tempfile.NamedTemporaryFile("w") as key_file:
-        agents = start_agents(machine, key_file) if args.agents else []
-        try:
-            machine.exchange.sleep_until(machine.exchange.barrier() + (args.keep_open or 0))
-            for phase in args.phases:
-                began = machine.exchange.now()
-                if result := run_phase(machine, phase):
-                    head = {"machines": machine.size, "agents": args.agents, "phase": phase}
-                    head["seconds"] = round(machine.exchange.now() - began)
-                    print(json.dumps(head | result), flush=True)
-        finally:
-            for agent in agents:
-                agent.end(0)
-            machine.network.remove()
+    key = machine.exchange.broadcast(secrets.token_hex(16))
+    agents = Agents(machine, key, []) if args.agents else None
+    try:
+        machine.exchange.sleep_until(machine.exchange.barrier() + (args.keep_open or 0))
+        for phase in args.phases:
+            began = machine.exchange.now()
+            if result := run_phase(machine, phase):
+                head = {"machines": machine.size, "agents": args.agents, "phase": phase}
+                head["seconds"] = round(machine.exchange.now() - began)
+                print(json.dumps(head | result), flush=True)
+    finally:
+        if agents:
+            agents.end()
+        machine.network.remove()
 
 
 if __name__ == "__main__":

@@ -12,8 +12,10 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
+
+from droppers import Dropper
 
 NICS = tuple(f"n{rail}" for rail in range(int(os.environ.get("NICS", 2))))
 VXLAN_PORT = 4790
@@ -37,6 +39,7 @@ class Network:
     def __init__(self, hosts: list[str], index: int, mtu: int, with_leaf: bool):
         self.namespace = f"graywire-leaf-{hosts[index]}"
         self.leaf = ["ip", "netns", "exec", self.namespace] if with_leaf else []
+        self.droppers: dict[str, Dropper] = {}
         self.remove()
         others = [other for other in range(len(hosts)) if other != index]
         if with_leaf:
@@ -59,33 +62,26 @@ class Network:
         self.add_chains()
 
     def add_cable(self, rail: int, mtu: int) -> None:
-        """The NIC's frames arrive on `upN`, and the port's on `downN`. The rules pass them across."""
-        there, veth = f"netns {self.namespace}", f"mtu {mtu} gso_max_segs 1"
+        """The NIC's far end is the leaf's port `pN`, which is bridged to the tunnel `vN`."""
+        there = f"netns {self.namespace}"
         lines = [f"link set v{rail} {there}"]
-        lines += [f"link add n{rail} {veth} type veth peer up{rail} {veth} {there}"]
+        lines += [f"link add n{rail} mtu {mtu} type veth peer p{rail} mtu {mtu} {there}"]
         run(IP, lines)
-        lines = [f"link add p{rail} {veth} type veth peer down{rail} {veth}"]
-        lines += [f"link add b{rail} type bridge"]
-        lines += [f"link set {it}{rail} addrgenmode none" for it in ("b", "p", "v", "up", "down")]
+        lines = [f"link add b{rail} type bridge mcast_snooping 0"]
+        lines += [f"link set {it}{rail} addrgenmode none" for it in "bpv"]
         lines += [f"link set {it}{rail} master b{rail} up" for it in "pv"]
-        lines += [f"link set {it}{rail} up" for it in ("b", "up", "down")]
-        run([*self.leaf, *IP], lines)
+        run([*self.leaf, *IP], [*lines, f"link set b{rail} up"])
 
     def add_chains(self) -> None:
-        """Each direction of each link has a chain. It lies beyond the NIC, so a sender sees no error."""
-        self.table = "netdev wire" if self.leaf else "ip wire"
-        lines = [f"add table {self.table}"]
-        for rail in range(len(NICS)):
-            for way, back, hook in (("up", "down", "postrouting"), ("down", "up", "prerouting")):
-                hook = f"ingress device {way}{rail}" if self.leaf else hook
-                chain = f"{self.table} at_{way}{rail}"
+        """With no leaf, each way of a link has a chain beyond the NIC, so a sender sees no error."""
+        lines = ["add table ip wire"]
+        for rail in range(0 if self.leaf else len(NICS)):
+            for way, hook in (("up", "postrouting"), ("down", "prerouting")):
+                chain = f"ip wire at_{way}{rail}"
                 lines += [f"add chain {chain} {{ type filter hook {hook} priority 0; }}"]
-                lines += [f"add chain {self.table} {way}{rail}"]
-                match = "" if self.leaf else f"udp dport {VXLAN_PORT + rail}"
-                lines += [f"add rule {chain} {match} jump {way}{rail}"]
-                lines += [f"add rule {chain} fwd to {back}{rail}"] if self.leaf else []
-        run([*self.leaf, *NFT], lines)
-        lines = ["add table ip store"]
+                lines += [f"add chain ip wire {way}{rail}"]
+                lines += [f"add rule {chain} udp dport {VXLAN_PORT + rail} jump {way}{rail}"]
+        lines += ["add table ip store"]
         lines += [
             f"add chain ip store {name} {{ type filter hook {hook} priority 0; }}"
             for name, hook in (("up", "output"), ("down", "input"))
@@ -100,18 +96,40 @@ class Network:
         for table in ("wire", "store", "count"):
             run(NFT, [f"delete table ip {table}"], check=False)
 
-    def segment_early(self, is_early: bool) -> None:
-        """Makes every frame cross a link by itself, so that it is lost by itself."""
-        most = 1 if is_early or self.leaf else 65535
-        run(IP, [f"link set {nic} gso_max_segs {most}" for nic in NICS])
+    def segment_early(self, is_early: bool, rails: Sequence[int] = range(len(NICS))) -> None:
+        """Makes every frame cross these links by itself, so that it is lost by itself."""
+        most = f"gso_max_segs {1 if is_early else 65535}"
+        run(IP, [f"link set n{rail} {most}" for rail in rails])
+        if self.leaf:
+            run([*self.leaf, *IP], [f"link set p{rail} {most}" for rail in rails])
 
     def prepare_loss(self, chains: list[str], share: float) -> Callable[[], None]:
-        """Starts `nft` ahead of time, and returns what sets the loss."""
-        nft = subprocess.Popen([*self.leaf, *NFT], stdin=subprocess.PIPE, text=True)
+        """Does the slow part ahead of time, and returns what sets the loss."""
+        if self.leaf:
+            return self.prepare_loss_on_cables(chains, share)
+        nft = subprocess.Popen(NFT, stdin=subprocess.PIPE, text=True)
         chance = f"numgen random mod 1000000 lt {round(share * 1e6)}" if share < 1 else ""
-        lines = [f"flush chain {self.table} {chain}" for chain in chains]
-        lines += [f"add rule {self.table} {chain} {chance} drop" for chain in chains if share]
+        lines = [f"flush chain ip wire {chain}" for chain in chains]
+        lines += [f"add rule ip wire {chain} {chance} drop" for chain in chains if share]
         return lambda: nft.communicate("\n".join(lines) + "\n")
+
+    def prepare_loss_on_cables(self, ways: list[str], share: float) -> Callable[[], None]:
+        ends = {f"up{it}": (f"p{it}", self.namespace) for it in range(len(NICS))}
+        ends |= {f"down{it}": (f"n{it}", None) for it in range(len(NICS))}
+        new = {way: Dropper(*ends[way]) for way in ways if share}
+
+        def set_loss() -> None:
+            old = [self.droppers.pop(way) for way in ways if way in self.droppers]
+            self.droppers |= new
+            for it in new.values():
+                it.lose(share)
+            # To close one takes a while.
+            for it in old:
+                it.lose(0)
+            for it in old:
+                it.close()
+
+        return set_loss
 
     def cut_store(self, port: int, ways: list[str]) -> None:
         ends = itertools.product(ways, ("sport", "dport"))
@@ -120,11 +138,20 @@ class Network:
 
     def counts(self) -> dict[str, int]:
         """What all NICs have sent."""
-        rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
-        rows = [row for row in rows if row[0].rstrip(":") in NICS]
-        return {
-            name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))
-        }
+        return sent_by(NICS, Path("/proc/net/dev").read_text())
+
+    def packets_tunnelled(self) -> int:
+        """Those of them that have gone beyond the server's cables, as no agent's frame does."""
+        if not self.leaf:
+            return self.counts()["packets"]
+        devices = subprocess.check_output([*self.leaf, "cat", "/proc/net/dev"], text=True)
+        return sent_by([f"v{rail}" for rail in range(len(NICS))], devices)["packets"]
+
+
+def sent_by(names: Sequence[str], devices: str) -> dict[str, int]:
+    """`devices` is what `/proc/net/dev` holds."""
+    rows = [row for row in map(str.split, devices.splitlines()) if row[0].rstrip(":") in names]
+    return {name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))}
 
 
 def count_store(port: int) -> None:

@@ -11,6 +11,7 @@ from typing import Any
 
 import network
 from exchange import Exchange
+from verdicts import Verdict
 
 GAP_S, LASTS_S, PROMISE_MS = 0.4, 2.0, 200
 #: The ways and the share of frames lost, which onsets take in turn.
@@ -19,7 +20,7 @@ FAULTS = ((("up",), 0.005), (("down",), 0.005), (("up", "down"), 0.005), (("up",
 KIND_OFFSET, HOST_PROBE = 18, 3
 LARGE_BYTES, HEADERS_BYTES, TUNNEL_BYTES = 1000, 28, 50
 ETH_P_ALL, SO_ATTACH_FILTER, SO_RCVBUFFORCE, SO_TIMESTAMPNS = 3, 26, 33, 35
-PACKET_TYPE = 0xFFFFF004
+ETHER_TYPE, PACKET_TYPE, IPV4 = 0xFFFFF000, 0xFFFFF004, 0x800
 
 
 @dataclass(frozen=True)
@@ -48,9 +49,9 @@ def storm(victims: list[int], count: int) -> list[Onset]:
     return plan
 
 
-def sick_leaf(count: int) -> list[Onset]:
+def sick_leaf(victims: list[int], count: int) -> list[Onset]:
     """One rail of so many servers in a row, all at once."""
-    return [Onset(it, 1, ("up", "down"), 0.005, 0) for it in range(1, count + 1)]
+    return [Onset(it, 1, ("up", "down"), 0.005, 0) for it in sorted(victims)[:count]]
 
 
 def tap(rail: int, way: str) -> socket.socket:
@@ -59,6 +60,7 @@ def tap(rail: int, way: str) -> socket.socket:
     word, half, byte, equal, above = 0x20, 0x28, 0x30, 0x15, 0x25
     tests = [
         (word, PACKET_TYPE, equal, socket.PACKET_OUTGOING, way == "up"),
+        (word, ETHER_TYPE, equal, IPV4, True),
         (byte, 9, equal, socket.IPPROTO_UDP, True),
         (half, 2, above, inner + LARGE_BYTES, True),
         (byte, inner + HEADERS_BYTES + KIND_OFFSET, equal, HOST_PROBE, False),
@@ -105,6 +107,7 @@ def suffer(
     return {
         "link": onset.link,
         "at": at,
+        "ended": exchange.now(),
         "fault": f"{'+'.join(onset.ways)} {onset.share:g}",
         "setting_ms": round(setting_ms),
         "frames": len(payload),
@@ -113,19 +116,36 @@ def suffer(
     }
 
 
-def judge(struck: list[dict[str, Any]], lefts: dict[str, list[float]]) -> dict[str, Any]:
-    """`lefts` has when each server's last rank left each link. A link that nobody left is late."""
+def judge(
+    struck: list[dict[str, Any]],
+    lefts: dict[str, list[tuple[float, int]]],
+    verdicts: list[Verdict],
+    size: int,
+) -> list[dict[str, Any]]:
+    """Times each onset, in ms. What never happened has `None`.
+
+    `lefts` has when each of the `size` servers' last rank left each link, and which server that is.
+    A verdict is given only by the link's own server: `agent_ms` is when its agent spoke, and `verdict_ms`
+    when a rank had one.
+    """
     rows: list[dict[str, Any]] = []
     for it in sorted(struck, key=lambda it: it["at"]):
-        left = sorted(round(1e3 * (at - it["at"])) for at in lefts.get(str(it["link"]), []))
-        by_servers = [left[len(left) // 2], left[-1]] if left else None
-        rows.append(it | {"left_ms": by_servers, "left_by": len(left)})
-    was_left = [it for it in rows if it["left_ms"] and it["left_ms"][0] < 1e3 * LASTS_S]
-    return {
-        "onsets": len(rows),
-        "left": len(was_left),
-        "no_payload_after_200_ms": sum(it["last_ms"] <= PROMISE_MS for it in was_left),
-        "from_the_first": sum(it["last_ms"] - it["first_ms"] <= PROMISE_MS for it in was_left),
-        "all_left_in_200_ms": sum(it["left_ms"][1] <= PROMISE_MS for it in was_left),
-        "each": rows,
-    }
+        in_turn = sorted(lefts.get(str(it["link"]), []))
+        left = [round(1e3 * (at - it["at"])) for at, _ in in_turn]
+        # A link that was out already says nothing of how soon one is left.
+        left = left if left and left[0] >= 0 else []
+        own = [one for one in verdicts if one["link"] == it["link"] and one["at"] >= it["at"]]
+        own = sorted((one for one in own if one["symptom"] != "degraded"), key=lambda it: it["at"])
+        firsts = {one["in_rank"]: one for one in reversed(own)}
+        ms = {key: round(1e3 * (one["at"] - it["at"])) for key, one in firsts.items()}
+        timed = {
+            "agent_ms": ms.get(False),
+            "verdict_ms": ms.get(True),
+            "judge": firsts.get(True, {}).get("judge"),
+            "median_left_ms": left[size // 2] if len(left) > size // 2 else None,
+            "most_left_ms": left[size * 9 // 10] if len(left) > size * 9 // 10 else None,
+            "all_left_ms": left[-1] if len(left) == size else None,
+            "last_to_leave": in_turn[-1][1] if len(left) == size else None,
+        }
+        rows.append(it | timed | {"left_by": len(left)})
+    return rows
