@@ -185,7 +185,7 @@ class Job:
             if rank in self.ranks and rank.popen.poll():
                 seen["exited"].append([rank.number, rank.popen.returncode, rank.log()[-200:]])
         seen["lefts"] = {
-            key: [(max(it.values()), self.machine.index)] * (len(it) == self.ranks_each)
+            key: [[max(it.values()), self.machine.index]] * (len(it) == self.ranks_each)
             for key, it in lefts.items()
         }
         seen["verdicts"] = [verdicts.of_rank(it) for it in records if "verdict" in it]

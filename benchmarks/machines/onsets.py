@@ -118,7 +118,7 @@ def suffer(
 
 def judge(
     struck: list[dict[str, Any]],
-    lefts: dict[str, list[tuple[float, int]]],
+    lefts: dict[str, list[list[float]]],
     verdicts: list[Verdict],
     size: int,
 ) -> list[dict[str, Any]]:
