@@ -11,6 +11,7 @@ Each cell starts a fresh job, times its healthy steps, and then has one cable af
   off       GRAYWIRE_DETECTION=off, which the others' steps are divided by
   defaults  The ranks' defaults, and no agents
   agents    The ranks' defaults, and an agent at both ends of every cable
+  alone     Those agents, with detection off. Beside `off` it shows what their processor time costs
 
 Run it as root, by a Python that has NumPy and the Graywire to be measured. It needs Clang, libbpf
 and four cores. The exit status is 1 if a step failed or a sum was wrong.
@@ -19,6 +20,7 @@ and four cores. The exit status is 1 if a step failed or a sum was wrong.
 import argparse
 import contextlib
 import math
+import os
 import statistics
 import sys
 import time
@@ -83,11 +85,15 @@ def time_onsets(args: argparse.Namespace, network: Tunnels, job: Job, cell: Cell
 
 
 def run(args: argparse.Namespace, network: Tunnels, watch: str, cell: Cell) -> None:
-    detection = "off" if watch == "off" else "host"
+    detection = "off" if watch in ("off", "alone") else "host"
     work = Work(args.ranks, round(args.mb * 1e6 / 1024), args.gap, detection, args.pinned)
     with contextlib.ExitStack() as stack:
-        links = network.shape.access if watch == "agents" else []
+        links = network.shape.access if watch in ("agents", "alone") else []
         agents = Agents(stack, network.nodes, links, ["--uplinks=report"])
+        # The kernel balances cores by weight, and beside agents that roam it crowds ranks on one.
+        cores = sorted(os.sched_getaffinity(0))
+        for node, agent in agents.processes.items():
+            os.sched_setaffinity(agent.pid, [cores[int(node[1:]) % len(cores)]])
         job = Job(stack, network, work)
         time.sleep(1)
         used, began = processor_s(agents.processes.values()), time.monotonic()
@@ -121,7 +127,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     add, modes = parser.add_argument, ["off", "defaults", "agents"]
-    add("--watch", nargs="+", choices=modes, default=modes)
+    add("--watch", nargs="+", choices=[*modes, "alone"], default=modes)
     add("--rates", nargs="+", type=int, default=[3000, 10000, 30000], help="packets a second")
     add("--servers", type=int, default=4)
     add("--nics", type=int, default=8)
