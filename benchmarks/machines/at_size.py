@@ -160,6 +160,7 @@ class Job:
             "agents_cores": max(0, since["agents"]),
         }
         rates = {name: it / since["seconds"] for name, it in counts.items()}
+        rates["neighbours"] = network.take_neighbours()
         if steps:
             rates["packets_a_mb"] = since["packets"] / steps / self.megabytes
         ticks = {name: since[name] for name in COLUMNS[:8]}
@@ -350,6 +351,7 @@ def main() -> None:
         network.keep_paths_open(args.hosts, args.index, args.keep_open)
     try:
         machine.network.segment_early(not machine.network.leaf)
+        network.count_neighbours()
         echoes = Echoes(args.hosts, args.index, args.port)
         for text in repeated(args.jobs):
             job = Job(machine, echoes, text)

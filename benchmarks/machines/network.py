@@ -93,7 +93,7 @@ class Network:
         for prefix in ([], ["ip", "netns", "exec", self.namespace]):
             run([*prefix, "ip", "-force", "-batch", "-"], lines, check=False)
         run(["ip", "netns", "delete", self.namespace], [], check=False)
-        for table in ("wire", "store", "count"):
+        for table in ("wire", "store", "count", "peers"):
             run(NFT, [f"delete table ip {table}"], check=False)
 
     def segment_early(self, is_early: bool, rails: Sequence[int] = range(len(NICS))) -> None:
@@ -152,6 +152,23 @@ def sent_by(names: Sequence[str], devices: str) -> dict[str, int]:
     """`devices` is what `/proc/net/dev` holds."""
     rows = [row for row in map(str.split, devices.splitlines()) if row[0].rstrip(":") in names]
     return {name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))}
+
+
+def count_neighbours() -> None:
+    """Begins to note the NICs that this server sends to. Each would take an entry of ARP's table."""
+    lines = ["add table ip peers", "add set ip peers seen { type ipv4_addr; flags dynamic; }"]
+    lines += ["add chain ip peers out { type filter hook output priority 1; }"]
+    rails = f"172.20.0.0-172.{19 + len(NICS)}.255.255"
+    run(NFT, [*lines, f"add rule ip peers out ip daddr {rails} add @seen {{ ip daddr }}"])
+
+
+def take_neighbours() -> int:
+    """How many there have been since the last call."""
+    listed = json.loads(
+        subprocess.check_output(["nft", "-j", "list", "set", "ip", "peers", "seen"])
+    )
+    run(NFT, ["flush set ip peers seen"])
+    return len(listed["nftables"][-1]["set"].get("elem", []))
 
 
 def count_store(port: int) -> None:

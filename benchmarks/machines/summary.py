@@ -71,7 +71,7 @@ def of_costs(line: Line) -> list[str]:
     shares = " ".join(f"{it} {'/'.join(f'{one:.0%}' for one in machines[it])}" for it in kinds)
     return [
         f"  a server, median/most: packets {figures(line.get('packets_a_mb'))} a MB, "
-        f"{figures(line['packets_a_second'])} a second; "
+        f"{figures(line['packets_a_second'])} a second, to {figures(line.get('neighbours'))} NICs; "
         f"agents' frames {figures(line['agents_frames_a_second'])}; "
         f"cores: ranks {figures(line['ranks_cores'])}, agents {figures(line['agents_cores'])}",
         f"  its machine: packets {figures(line['machines_packets_a_second'])} a second; {shares}; "
