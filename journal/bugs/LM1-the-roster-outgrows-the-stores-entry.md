@@ -20,6 +20,9 @@ Every rank reads the roster, so it is also shorter (`slots.rs`). A list of addre
 | 16,384 ranks, 16 threads, IPv6 | | 1,618 KB, in two entries |
 | 65,536 hosts of one rank and one NIC, 16 threads, IPv6 | | 7,549 KB, in six |
 
-**Test.** `crates/join/src/membership/sizes.rs`, in which 16,384 claims meet at a real store; `a_threads_sockets_have_one_port_where_they_can` in `crates/net`; and the fuzzer `roster`. No job of real ranks has had a roster of several pages.
+**Test.** `crates/join/src/membership/sizes.rs`, in which 16,384 claims meet at a real store; `a_threads_sockets_have_one_port_where_they_can` in `crates/net`; and the fuzzer `roster`. The tester's script now gets past the roster, and then needs over 20 GB, so it has not been run to its end.
+Real ranks have had several pages only in a trial build with pages of 40 bytes, under `crates/graywire/tests/store.rs`. That showed that the first entry must be given back to a store last, or a replacement may wait for pages that nobody has.
+
+**Elsewhere.** A rank listed the machine's interfaces again for each NIC. With eight NICs it now lists them 8 times at its start, where it did 32.
 
 **Cost.** A rank waits one more round trip for each further page. The entry's form has changed, which matters to nobody, since all of a job's ranks run one build.
