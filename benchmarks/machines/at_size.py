@@ -160,14 +160,15 @@ class Job:
             "agents_cores": max(0, since["agents"]),
         }
         rates = {name: it / since["seconds"] for name, it in counts.items()}
-        rates["neighbours"] = network.take_neighbours()
+        rates["neighbours"], kinds = network.take_traffic()
         if steps:
             rates["packets_a_mb"] = since["packets"] / steps / self.megabytes
         ticks = {name: since[name] for name in COLUMNS[:8]}
         shares = {name: it / max(1, sum(ticks.values())) for name, it in ticks.items()}
         shares["busy"] = 1 - shares["idle"]
         tables = {"rates": rates, "shares": shares}
-        return {key: {name: [it] for name, it in table.items()} for key, table in tables.items()}
+        lists = {key: {name: [it] for name, it in table.items()} for key, table in tables.items()}
+        return lists | {"kinds": kinds}
 
     def observe(self, link: int | None) -> dict:
         """What this server has seen since it last looked."""
@@ -351,7 +352,7 @@ def main() -> None:
         network.keep_paths_open(args.hosts, args.index, args.keep_open)
     try:
         machine.network.segment_early(not machine.network.leaf)
-        network.count_neighbours()
+        network.count_traffic()
         echoes = Echoes(args.hosts, args.index, args.port)
         for text in repeated(args.jobs):
             job = Job(machine, echoes, text)

@@ -73,6 +73,6 @@ def describe(seen: dict, link: int | None, ledger: Ledger) -> dict:
         "echoes_unanswered": seen["echoes"] - len(seen["trips_ms"]),
         "pause_s": spread(seen["pauses"]),
     }
-    line |= {name: seen[name] for name in ("store", "victim_packets_a_second")}
+    line |= {name: seen[name] for name in ("kinds", "store", "victim_packets_a_second")}
     line |= {"exited": len(seen["exited"]), "first_exited": seen["exited"][:2]}
     return {key: it for key, it in line.items() if it not in ([], {})}

@@ -19,6 +19,8 @@ from droppers import Dropper
 
 NICS = tuple(f"n{rail}" for rail in range(int(os.environ.get("NICS", 2))))
 VXLAN_PORT = 4790
+#: The byte of a datagram that gives its first frame's kind, and those kinds.
+KIND_OFFSET, KINDS = 18, {"data": 1, "acks": 2, "probes": 3, "checks": 10, "trains": 11}
 IP, NFT = ["ip", "-batch", "-"], ["nft", "-f", "-"]
 
 
@@ -154,21 +156,30 @@ def sent_by(names: Sequence[str], devices: str) -> dict[str, int]:
     return {name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))}
 
 
-def count_neighbours() -> None:
-    """Begins to note the NICs that this server sends to. Each would take an entry of ARP's table."""
+def count_traffic() -> None:
+    """Begins to count this server's packets by kind, and to note the NICs that they go to.
+
+    On a real subnet each of those would take an entry of the table of neighbours.
+    """
     lines = ["add table ip peers", "add set ip peers seen { type ipv4_addr; flags dynamic; }"]
     lines += ["add chain ip peers out { type filter hook output priority 1; }"]
-    rails = f"172.20.0.0-172.{19 + len(NICS)}.255.255"
-    run(NFT, [*lines, f"add rule ip peers out ip daddr {rails} add @seen {{ ip daddr }}"])
+    rule = "add rule ip peers out"
+    lines += [f"{rule} ip daddr != 172.20.0.0-172.{19 + len(NICS)}.255.255 accept"]
+    lines += [f"{rule} oif lo accept", f"{rule} add @seen {{ ip daddr }}"]
+    kind = f"meta l4proto udp @th,{8 * (8 + KIND_OFFSET)},8"
+    matches = {name: f"{kind} {number}" for name, number in KINDS.items()}
+    for name, match in (matches | {"streams": "meta l4proto tcp"}).items():
+        lines += [f"add counter ip peers {name}", f"{rule} {match} counter name {name} accept"]
+    run(NFT, lines)
 
 
-def take_neighbours() -> int:
-    """How many there have been since the last call."""
-    listed = json.loads(
-        subprocess.check_output(["nft", "-j", "list", "set", "ip", "peers", "seen"])
-    )
-    run(NFT, ["flush set ip peers seen"])
-    return len(listed["nftables"][-1]["set"].get("elem", []))
+def take_traffic() -> tuple[int, dict[str, int]]:
+    """Since the last call: how many NICs, and the packets of each kind."""
+    table = json.loads(subprocess.check_output(["nft", "-j", "list", "table", "ip", "peers"]))
+    subprocess.check_output(["nft", "flush set ip peers seen; reset counters table ip peers"])
+    (seen,) = (it["set"].get("elem", []) for it in table["nftables"] if "set" in it)
+    counters = (it["counter"] for it in table["nftables"] if "counter" in it)
+    return len(seen), {it["name"]: it["packets"] for it in counters}
 
 
 def count_store(port: int) -> None:

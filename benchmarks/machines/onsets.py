@@ -16,8 +16,6 @@ from verdicts import Verdict
 GAP_S, LASTS_S, PROMISE_MS = 0.4, 2.0, 200
 #: The ways and the share of frames lost, which onsets take in turn.
 FAULTS = ((("up",), 0.005), (("down",), 0.005), (("up", "down"), 0.005), (("up", "down"), 1.0))
-#: The byte of a datagram that gives its first frame's kind, and the kind of the hosts' probes.
-KIND_OFFSET, HOST_PROBE = 18, 3
 LARGE_BYTES, HEADERS_BYTES, TUNNEL_BYTES = 1000, 28, 50
 ETH_P_ALL, SO_ATTACH_FILTER, SO_RCVBUFFORCE, SO_TIMESTAMPNS = 3, 26, 33, 35
 ETHER_TYPE, PACKET_TYPE, IPV4 = 0xFFFFF000, 0xFFFFF004, 0x800
@@ -63,7 +61,7 @@ def tap(rail: int, way: str) -> socket.socket:
         (word, ETHER_TYPE, equal, IPV4, True),
         (byte, 9, equal, socket.IPPROTO_UDP, True),
         (half, 2, above, inner + LARGE_BYTES, True),
-        (byte, inner + HEADERS_BYTES + KIND_OFFSET, equal, HOST_PROBE, False),
+        (byte, inner + HEADERS_BYTES + network.KIND_OFFSET, equal, network.KINDS["probes"], False),
     ] + [(half, 22, equal, network.VXLAN_PORT + rail, True)] * (way == "down")
     code = []
     for at, (load, place, test, value, is_wanted) in enumerate(tests):
