@@ -69,7 +69,7 @@ def of_costs(line: Line) -> list[str]:
     machines = line["machines"]
     kinds = ("busy", "user", "system", "softirq", "stolen")
     shares = " ".join(f"{it} {'/'.join(f'{one:.0%}' for one in machines[it])}" for it in kinds)
-    sent = +Counter(line.get("kinds", {}))
+    sent: Counter[str] = +Counter(line.get("kinds", {}))
     return [
         "  packets that begin with: "
         + ", ".join(f"{it} {n / sent.total():.0%}" for it, n in sent.most_common()),
