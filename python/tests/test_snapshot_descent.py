@@ -29,10 +29,11 @@ SEEDS = range(int(os.environ.get("DESCENT_SEEDS", 4)))
 STEPS, EVERY = 24, 3
 
 
-def trial(folder, places, lasts, base="base", saves=(), end=KeyboardInterrupt):
+def trial(folder, places, lasts, base="base", saves=(), end=KeyboardInterrupt, handles=()):
     """Only `start` reads the base. Gives each step that has begun, and the base of its state.
 
     Ranks are on those hosts, and are stopped by ``end`` in the step after ``lasts`` whole ones.
+    With half a step more, that one has saved. The last rank ``handles`` some signals.
     """
     seen, checkpoints = [], folder / "checkpoints"
 
@@ -49,14 +50,19 @@ def trial(folder, places, lasts, base="base", saves=(), end=KeyboardInterrupt):
         def step(n):
             seen.append((int(total), int(origin)))
             dist.barrier()
-            if len(seen) > lasts:
+            if len(seen) >= lasts + 1:
                 raise end
             if int(total.add_(1)) in saves:
                 (checkpoints / str(n + 1)).touch()
+            if len(seen) > lasts:
+                dist.barrier()
+                raise end
 
         return Run(step, dict(origin=origin, total=total), start, [seen, "lasts", "end"], latest)
 
     checkpoints.mkdir(exist_ok=True)
+    for it in handles * dist.get_rank():
+        signal.signal(it, print)
     with contextlib.suppress(end):
         train(build, STEPS, every=EVERY, memory=folder / places[dist.get_rank()])
         seen.append("returned")
@@ -294,11 +300,33 @@ def test_a_checkpoint_that_is_lost_with_its_host_is_no_rollback(attempt, tmp_pat
 def test_tr10_no_step_is_replayed_behind_a_checkpoint_but_after_a_fault(
     attempt, tmp_path, is_new_launch, end
 ):
-    """The next step after the save has begun, so the snapshot that it brings on has not committed."""
+    """The step that has saved does not end, so it brings on no snapshot."""
     story = Story(attempt, tmp_path, saves=(11,))
-    story.check("AB", 11, end=end)
+    story.check("AB", 10.5, end=end)
     story.launch += is_new_launch
     assert story.check("AB")[0] == (11, 1)
+
+
+@pytest.mark.parametrize("then", ["AB", "CB"])
+@pytest.mark.parametrize("is_new_launch", [False, True])
+def test_tr10_nor_after_a_fault_in_the_next_step(attempt, tmp_path, then, is_new_launch):
+    """The checkpoint's snapshot is taken, and not the checkpoint, which would give another base."""
+    story = Story(attempt, tmp_path, saves=(11,))
+    story.check("AB", 11)
+    (tmp_path / "base0").write_text("7")
+    story.launch += is_new_launch
+    assert story.check(then, 0)[0] == story.check("AB")[0] == (11, 1)
+
+
+@pytest.mark.parametrize(
+    ("number", "first"), [(signal.SIGTERM, 11), (signal.SIGUSR2, 11), (signal.SIGCHLD, 9)]
+)
+def test_tr10_nor_in_the_step_that_saves_if_a_signal_could_bring_on_a_save(
+    attempt, tmp_path, number, first
+):
+    story = Story(attempt, tmp_path, saves=(11,))
+    story.check("AB", 10.5, handles=(number,))
+    assert story.check("AB", handles=(number,))[0] == (first, 1)
 
 
 ON_SIGNAL = """
@@ -337,9 +365,9 @@ def test_fc7_nor_after_a_signal_however_the_script_exits(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, reason="TR10: a replay after a fault could still save by a clock")
-def test_known_issue_tr10_nor_after_a_fault(attempt, tmp_path):
+def test_known_issue_tr10_nor_after_any_fault_in_the_step_that_saves(attempt, tmp_path):
     story = Story(attempt, tmp_path, saves=(11,))
-    story.check("AB", 11)
+    story.check("AB", 10.5)
     assert story.check("AB")[0] == (11, 1)
 
 

@@ -92,8 +92,9 @@ def test_latest_is_refused_without_a_start(attempt, tmp_path):
     assert "`latest` needs a `start`" in attempt(partial(fit, tmp_path, "A", start=Run.start))
 
 
-@pytest.mark.parametrize("last", [9, 10])
-@pytest.mark.parametrize(("every", "resumed"), [(4, 8), (50, 2)])
+@pytest.mark.parametrize(
+    ("last", "every", "resumed"), [(9, 4, 8), (9, 50, 2), (10, 4, 10), (10, 50, 10)]
+)
 def test_the_snapshot_stays_if_its_replay_writes_only_the_latest_again(
     attempt, tmp_path, last, every, resumed
 ):
@@ -102,9 +103,9 @@ def test_the_snapshot_stays_if_its_replay_writes_only_the_latest_again(
     assert found == [resumed]
 
 
-def test_it_yields_to_the_second_of_two_checkpoints_in_a_row(attempt, tmp_path):
+def test_the_second_of_two_checkpoints_in_a_row_is_the_only_one_written_again(attempt, tmp_path):
     *_, found = starts(attempt, tmp_path, [("A", 10), ("A", 15)], every=50, saves=(10, 11))
-    assert found == ["start", 11]
+    assert found == [10]
 
 
 def test_a_latest_that_fails_after_a_step_on_one_rank_brings_on_a_snapshot(attempt, tmp_path):

@@ -111,6 +111,12 @@ class Keeper:
                 self._copy(name, live.get(name), owners[name], new)
         self.folder.drop_spent()
 
+    def publish(self) -> None:
+        """Writes the pending record, once this rank's pieces have come. The last snapshot stays."""
+        assert self.pending
+        self._write(self.pending)
+        catch_up()
+
     def commit(self, record: Record, is_thorough: bool) -> bool:
         """Gives up the last snapshot for this one, unless that would leave a piece fewer copies."""
         self.pending = None

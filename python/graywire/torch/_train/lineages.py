@@ -176,7 +176,9 @@ class Lineages:
             except FileNotFoundError:
                 continue
             paths[key := f"{boot} {found.st_dev} {found.st_ino} {path.name}"] = path
-            own |= (its := {(lineage, it.step): it for it in records_in(path)})
+            # Of two records of one step, the later has more to compare a replay with.
+            kept = sorted(records_in(path), key=lambda it: bool(it.after))
+            own |= (its := {(lineage, it.step): it for it in kept})
             words, heads = marks(path), [it.head() for it in its.values()]
             whose = self.attempt in words, is_launched and self.launch in words
             seen[key] = _Sighting(lineage, maker, path in mine, words, *whose, heads)

@@ -82,7 +82,7 @@ class _Training:
         run, session, twin, at = self.restore()
         _lease.has_loaded()
         known = snapshots.record
-        due, saved_at = known.due if known else at, at
+        due, saved_at, has_just_saved = known.due if known else at, at, False
         check, first = at + 1 if known else None, known.first if known else at
         # Since the last snapshot: the seconds of snapshots, steps and their digests, and the steps.
         paused = stepped = digested = count = 0.0
@@ -104,12 +104,14 @@ class _Training:
                 cost = paused, stepped, digested, count
                 table, costs = snapshots.meet(at, streams, complaint, cost)
                 if at == check:
-                    is_replay = known and at == known.step + 1
+                    is_replay = known and known.after and at == known.step + 1
                     table = session.comparable(table, known.after) if known and is_replay else table
                     snapshots.commit(table, self.compare)
                 if at == due < self.steps:
                     due, check = self.next_due(at, first, costs), at + 1
                     snapshots.begin(at, first, due)
+                    if has_just_saved:
+                        snapshots.secure()
                     paused = stepped = digested = count = 0.0
                 paused += time.monotonic() - began
             if at >= self.steps:
@@ -123,7 +125,8 @@ class _Training:
                 session.state.synchronize()
             allowed = _DIGESTS_SHARE * (step_s := time.monotonic() - began)
             has_saved = precedence.has_saved(snapshots, run, saved_at, at + 1)
-            if snapshots.history.check(at, session if self.compare else None, allowed, has_saved):
+            compared = session if self.compare else None
+            if has_just_saved := snapshots.history.check(at, compared, allowed, has_saved):
                 due = saved_at = at + 1
             digested += min(time.monotonic() - began - step_s, 2 * allowed)
             at, count, stepped = at + 1, count + 1, stepped + step_s

@@ -4,15 +4,20 @@ Each new checkpoint brings on a snapshot. So a snapshot's life is the steps that
 written none, and one more. A replay could overwrite a checkpoint from beyond that with an earlier one.
 
 That takes a replay to save where the first pass did, which a save on a signal or by a clock does not.
-So only the recovery from a fault has that life. A new start replays no step before a checkpoint.
+So a checkpoint's snapshot counts before the next step begins. Only a fault that comes sooner leads
+to a replay behind a checkpoint, and not if the script handles a signal that could make it save.
 """
 
+import signal
 from collections.abc import Callable
 
-from graywire.torch._train.agreement import gather_late
+from graywire.torch._train.agreement import gather, gather_late
 from graywire.torch._train.lineages import Standing
 from graywire.torch._train.session import Run
 from graywire.torch._train.snapshots import Snapshots
+
+#: These come from a process's own children, pipes, profiler and terminal, and ask for no save.
+_INCIDENTAL = {signal.SIGCHLD, signal.SIGPIPE, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH}
 
 
 def first_step(name: str, function: Callable[[], int]) -> int:
@@ -52,11 +57,14 @@ def has_saved(snapshots: Snapshots, run: Run, after: int, up_to: int) -> bool:
 
 
 def lets_load(snapshots: Snapshots, step: int) -> bool:
-    """Whether the fetched snapshot may be loaded, if the latest checkpoint is of that step."""
+    """Whether the fetched snapshot may be loaded, if the latest checkpoint is of that step.
+
+    All ranks ask this together.
+    """
     lineages, lineage = snapshots.lineages, snapshots.keeper.lineage
     assert snapshots.record
     last = snapshots.record.step
-    if lineage in lineages.own() | lineages.struck:
+    if not any(gather(_handles_signals())) and lineage in lineages.own() | lineages.struck:
         last = snapshots.history.first_that_may_have_saved(last)
     if step > (end := last + 1):
         lineages.reasons[lineage] = f"there is a checkpoint of step {step}"
@@ -64,3 +72,8 @@ def lets_load(snapshots: Snapshots, step: int) -> bool:
         lineages.unfinished.discard(lineage)
         lineages.standings[lineage] = Standing.FOREIGN
     return step <= end
+
+
+def _handles_signals() -> bool:
+    handlers = map(signal.getsignal, signal.valid_signals() - _INCIDENTAL)
+    return any(callable(it) and it is not signal.default_int_handler for it in handlers)

@@ -34,7 +34,7 @@ class Record(NamedTuple):
     table: Table
     #: For each rank, the pieces of its label (identity.py).
     labels: list[list[str]]
-    #: The names that the state's pieces had one step later.
+    #: The names that the state's pieces had one step later. Empty until that step has ended.
     after: Table
     version: int = 2
 

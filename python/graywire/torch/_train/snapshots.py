@@ -201,13 +201,19 @@ class Snapshots:
         live, self.live = self.live, {}
         self.keeper.begin(record, live, self._reclaim, must_fit)
 
+    def secure(self) -> None:
+        """Lets a recovery take the snapshot that has begun, so that it replays no earlier step."""
+        self.keeper.transfers.finish()
+        _lease.hold()
+        self.keeper.publish()
+
     def commit(self, after: Table, compare: bool) -> None:
         """One step after a snapshot or a load."""
         if not self.keeper.pending:
             assert self.record
             # The releases that kept no digests of steps had another order for small `ordered` sums.
             compare &= self._has_digests or not has_ordered_sums()
-            if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
+            if compare and (odd := [r for r, it in enumerate(self.record.after) if it != after[r]]):
                 raise Refused(
                     f"step {self.record.step} gave other bits when it was run again, on ranks "
                     f"{odd[:8]}. {CAUSES}"
