@@ -371,12 +371,60 @@ def test_known_issue_tr10_nor_after_any_fault_in_the_step_that_saves(attempt, tm
     assert story.check("AB")[0] == (11, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="TR3: no host of the new job has heard of the run's end")
-def test_known_issue_tr3_a_host_that_was_away_meets_only_strangers(attempt, tmp_path):
+@pytest.mark.xfail(strict=True, reason="TR3: it has just what a requeue that must resume has")
+def test_known_issue_tr3_a_host_whose_launcher_was_killed_meets_only_strangers(attempt, tmp_path):
     story = Story(attempt, tmp_path)
     story.check("AB", 9), story.check("AC")
     story.next_run("AC")
     story.check("BD")
+
+
+def leave(folder, places):
+    """As a launcher does if the run may go on without it."""
+    for root in folder.glob(f"[{places}]/graywire-named-*"):
+        (copies := Copies()).note(str(root))
+        copies.note_leaving()
+
+
+def test_tr3_a_host_that_has_left_gives_strangers_nothing(attempt, tmp_path):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 9), leave(tmp_path, "B"), story.check("AC")
+    story.next_run("AC")
+    assert story.check("BD")[0] == (0, 2)
+
+
+@pytest.mark.parametrize(
+    ("left", "launches", "places"), [("B", 0, "BC"), ("B", 1, "AB"), ("B", 1, "AC"), ("AB", 1, "AB")]
+)
+def test_but_its_launch_resumes_and_so_does_a_host_that_stayed_or_most_of_the_job(
+    attempt, tmp_path, left, launches, places
+):
+    story = Story(attempt, tmp_path)
+    story.check("AB", 14), leave(tmp_path, left)
+    story.launch += launches
+    story.check(places, 5)
+    story.launch += 1
+    story.check(f"{places[1]}D")
+
+
+@pytest.mark.usefixtures("patient_launchers")
+@pytest.mark.parametrize("how", ["told to end", "cut off", "a spare"])
+def test_tr3_a_launcher_knows_that_its_host_has_left(hosts, tmp_path, monkeypatch, how):
+    monkeypatch.setenv("GRAYWIRE_RUN", "nightly")
+    run = hosts("--spares=1")
+    (tmp_path / "wait10").touch()
+    run.boot("ABC"), run.reach(10)
+    away = vars(run)[name := run.events()[-1][0]]
+    if how != "told to end":
+        (cut := tmp_path / f"cut{away.pid}").touch()
+        until(lambda: len({it[0] for it in run.events()}) == 3)
+    if how == "a spare":
+        cut.unlink(), until(lambda: list(tmp_path.glob(f"{name}/memory/*/*/mark.left")))
+    os.kill(away.pid, signal.SIGKILL if how == "a spare" else signal.SIGTERM)
+    away.join(PATIENCE_S), (tmp_path / "wait10").unlink()
+    assert run.statuses().count(0) >= 2 and list(tmp_path.glob(f"{name}/memory/*/*/record-*"))
+    run.forget(), run.boot(name + "D")
+    assert run.reach(49) == {*range(50)}
 
 
 def test_tr3_a_spare_erases_its_copy_when_the_run_ends_well(hosts, tmp_path, monkeypatch):

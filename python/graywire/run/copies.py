@@ -11,7 +11,7 @@ from typing import NamedTuple
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.directory import NAMED, folders_in, how_to_resume, stem_of
 from graywire.torch._train.folder import entries, mark, marks
-from graywire.torch._train.lineages import QUIT, RETURNED, records_in
+from graywire.torch._train.lineages import LEFT, QUIT, RETURNED, records_in
 from graywire.torch._train.records import PREFIX
 
 _USUAL = Path("/dev/shm")
@@ -48,9 +48,11 @@ class Copies:
 
     def note_signal(self) -> None:
         """The ranks are asked to end. They may save on that, however they then exit."""
-        for root in self._roots:
-            for _, _, path in folders_in(root):
-                mark(path, [QUIT] * any(it.startswith(PREFIX) for it in entries(path)))
+        self._mark_snapshots(QUIT)
+
+    def note_leaving(self) -> None:
+        """The run goes on without this host, or may. A job that uses the copies takes the mark off."""
+        self._mark_snapshots(LEFT)
 
     def end(self, *, is_over: bool, is_well: bool, is_outrun: bool = False) -> str:
         """Call this once the ranks are dead. Returns what the user should be told, if anything.
@@ -72,6 +74,11 @@ class Copies:
                 watcher.erase_if_unused(str(root), is_over=True)
         _remove_dead_links()
         return "; ".join(words)
+
+    def _mark_snapshots(self, word: str) -> None:
+        for root in self._roots:
+            for _, _, path in folders_in(root):
+                mark(path, [word] * any(it.startswith(PREFIX) for it in entries(path)))
 
 
 def last_kept(memory: Path | None = None, run: str = "") -> Kept:

@@ -116,7 +116,10 @@ class Host:
         lasting = Report._fields.index("restarts")
         self.report = Report._make([*report[:lasting], *Report("", 0)[lasting:]])
         self.note(restarts=plan.restarts, job=plan.job)
-        if not plan.job or self.launcher not in plan.places:
+        if not plan.job:
+            return
+        if self.launcher not in plan.places:
+            self.copies.note_leaving()
             return
         if report.is_leaving or plan.job in self._jobs:
             self.note(failure=f"{report.name} has left the job")

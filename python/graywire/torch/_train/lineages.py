@@ -27,6 +27,8 @@ from graywire.torch._train.records import Ranks, Record, ranks_by_name
 RETURNED, RAISED, ENDED = "returned", "raised", "ended"
 #: Its script has been asked to end, or has chosen to exit within a step. It may have saved on that.
 QUIT = "quit"
+#: Its host has left the run's jobs while others could go on, so it may have missed the run's end.
+LEFT = "left"
 
 
 class Standing(enum.IntEnum):
@@ -225,6 +227,8 @@ class Lineages:
                 self.standings[lineage] = Standing.PRESUMED if is_presumed else Standing.DOUBTED
         if finished := {it for it in ours - self.launched if _have_all_exited(folders[it])}:
             self.close(finished, "its run has ended well")
+        outrun = {it for it in ours - self.launched if _may_be_outrun(folders[it])}
+        self._disown(outrun, "the only hosts that have it had left a run that may since have ended")
         stale = {it for it in ours if not self.descent.is_proven(it)}
         self._disown(stale, "the run has since left that call, or gone back to a checkpoint")
 
@@ -268,11 +272,22 @@ def _have_all_exited(folders: list[_Sighting]) -> bool:
     return bool(returned) and all(it & {watcher.EXITED, watcher.AWAITING} for it in returned)
 
 
+def _may_be_outrun(folders: list[_Sighting]) -> bool:
+    """Hosts that have left can speak for a run only if they were most of its job."""
+    last = _last(folders)
+    is_most = 2 * len({it.maker for it in last}) > len(last[0].heads[0].members)
+    return not is_most and all(LEFT in it.marks for it in last)
+
+
 def _last_marks(folders: list[_Sighting]) -> list[set[str]]:
-    """Of the folders that have a record from the lineage's last job."""
-    found = [it.marks for it in folders if it.heads]
-    last = max(map(turn_of, found))
-    return [it for it in found if turn_of(it) == last]
+    return [it.marks for it in _last(folders)]
+
+
+def _last(folders: list[_Sighting]) -> list[_Sighting]:
+    """Those that have a record from the lineage's last job."""
+    found = [it for it in folders if it.heads]
+    last = max(turn_of(it.marks) for it in found)
+    return [it for it in found if turn_of(it.marks) == last]
 
 
 def _boot() -> str:
