@@ -95,12 +95,12 @@ def test_kn14_a_spare_that_has_the_last_copies_gets_a_place(hosts):
     assert run.reach(42) == {40, 41, 42}
 
 
-@pytest.mark.xfail(strict=True, reason="only a job makes copies")
-def test_known_issue_kn14_a_snapshot_outlives_a_second_host_before_the_next_job():
+@pytest.mark.xfail(strict=True, reason="KN14: each piece has two copies")
+def test_known_issue_kn14_a_snapshot_outlives_two_hosts_that_are_lost_at_once():
     network = started(0, 3, 0)
     for it in (pair := network.places()[:2]):
         del network.machines[it]
-        network.run(30)
+    network.run(30)
     network.start(*pair), network.run(10)
     assert network.places() and not network.returns_to_start
 

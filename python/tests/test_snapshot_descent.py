@@ -394,7 +394,8 @@ def test_tr3_a_host_that_has_left_gives_strangers_nothing(attempt, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("left", "launches", "places"), [("B", 0, "BC"), ("B", 1, "AB"), ("B", 1, "AC"), ("AB", 1, "AB")]
+    ("left", "launches", "places"),
+    [("B", 0, "BC"), ("B", 1, "AB"), ("B", 1, "AC"), ("AB", 1, "AB")],
 )
 def test_but_its_launch_resumes_and_so_does_a_host_that_stayed_or_most_of_the_job(
     attempt, tmp_path, left, launches, places

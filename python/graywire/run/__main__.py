@@ -21,8 +21,9 @@ from graywire.run.host import Host
 from graywire.run.launcher import HOST_FAILED, Exit, Launcher
 from graywire.run.link import Link
 from graywire.run.options import parse
-from graywire.run.peers import PERIOD
+from graywire.run.peers import PERIOD, Datagram
 from graywire.run.plan import Plan, Report, Rules
+from graywire.run.relay import Address, Hosts, Relay
 from graywire.run.saves import Saves
 from graywire.torch._train import runs
 
@@ -99,6 +100,10 @@ def _drive(options: argparse.Namespace, launcher: Launcher, link: Link) -> Exit:
         signal.signal(number, on_signal)
     agreement, peers = launcher.agreement, launcher.agreement.peers
 
+    # With no key, all launchers are on one machine.
+    is_spread = options.hosts > 1 and not link.is_confined
+    relay = Relay(link.socket.getsockname(), link.key, runs.machine()) if is_spread else None
+
     def flush() -> None:
         for datagram in peers.outbox:
             link.send(datagram)
@@ -114,12 +119,27 @@ def _drive(options: argparse.Namespace, launcher: Launcher, link: Link) -> Exit:
         before = agreement.accepted.number, agreement.plan.number, launcher.host.report
         end = launcher.turn(time.monotonic())
         flush()
+        if relay:
+            _direct(relay, launcher)
         if end:
             return end
         # A leader's turn takes longer as the hosts are more, so it lets some messages gather.
         time.sleep(min(4 * (time.thread_time() - began), PERIOD / 4))
         if before == (agreement.accepted.number, agreement.plan.number, launcher.host.report):
             select.select([link.socket.fileno(), launcher.host.forker.pipe], [], [], PERIOD / 4)
+
+
+def _direct(relay: Relay, launcher: Launcher) -> None:
+    known, way = launcher.agreement.peers.known, launcher.agreement.plan.way
+
+    def addresses(names: list[str]) -> list[Address]:
+        return [Datagram(known[it].contact, way, {}).address for it in names if it in known]
+
+    relay.guests.roots = frozenset(launcher.host.copies.roots)
+    if launcher.is_snapshot_kept:
+        relay.rest()
+    else:
+        relay.work(Hosts(*map(addresses, names)) if (names := launcher.relays()) else None)
 
 
 def _variables(

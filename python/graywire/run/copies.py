@@ -31,18 +31,18 @@ class Copies:
     """The directories in which this host's ranks have kept snapshots."""
 
     def __init__(self) -> None:
-        self._roots: set[Path] = set()
+        self.roots: set[Path] = set()
 
     def note(self, detail: str) -> None:
         """Takes what a rank has sent with the word ``keeps``."""
-        self._roots.add(root := Path(detail))
+        self.roots.add(root := Path(detail))
         if root.parent != _USUAL:
             with contextlib.suppress(OSError):
                 (_USUAL / f"{_LINK}{root.name}-{zlib.crc32(bytes(root)):x}").symlink_to(root)
 
     def note_exits(self) -> None:
         """All ranks have exited with 0. No peer may hear of that before the snapshots say so."""
-        for root in self._roots:
+        for root in self.roots:
             for _, _, path in folders_in(root):
                 mark(path, [watcher.EXITED] * (RETURNED in marks(path)))
 
@@ -63,7 +63,7 @@ class Copies:
             is_outrun: ``train`` has returned in a last job that this host was not in.
         """
         words = []
-        for root in sorted(self._roots):
+        for root in sorted(self.roots):
             if root.name.startswith(NAMED):
                 if is_well:
                     _erase_finished(root, is_outrun)
@@ -76,7 +76,7 @@ class Copies:
         return "; ".join(words)
 
     def _mark_snapshots(self, word: str) -> None:
-        for root in self._roots:
+        for root in self.roots:
             for _, _, path in folders_in(root):
                 mark(path, [word] * any(it.startswith(PREFIX) for it in entries(path)))
 

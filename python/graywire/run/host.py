@@ -47,6 +47,8 @@ class _Job:
     irreplaceable: set[int] = field(default_factory=set)
     may_replace: bool = True
     partners: set[str] = field(default_factory=set)
+    #: Whether its ranks have looked for the snapshot, and made its lost copies again.
+    is_keeping: bool = False
 
     def place_of(self, rank: int) -> int:
         return bisect.bisect_right(self.ends, rank)
@@ -73,11 +75,17 @@ class Host:
         self.kill_at: float | None = None
         self._job, self._jobs = _Job(), set[str]()
         self._kept = kept
+        #: The launchers whose hosts shared this one's pieces, in the last job that kept any.
+        self.partners: set[str] = set()
         self._take_stock("")
 
     @property
     def has_ranks(self) -> bool:
         return bool(self._job.ranks)
+
+    @property
+    def is_keeping(self) -> bool:
+        return self._job.is_keeping
 
     @property
     def is_past_train(self) -> bool:
@@ -240,6 +248,7 @@ class Host:
         # The set only grows, so that the plan does not change with each snapshot.
         job.partners.update(job.places[job.place_of(it) % len(job.places)] for it in ranks or ())
         job.partners.discard(self.launcher)
+        job.is_keeping, self.partners = True, job.partners
         partners = tuple(sorted(job.partners)) if len(job.partners) <= _MOST_PARTNERS else None
         self.note(partners=(self.launcher,) if ranks is None else partners)
 

@@ -43,6 +43,21 @@ class Launcher:
         self._has_quorum = self._has_given_up = False
         self._losses = 0
 
+    @property
+    def is_snapshot_kept(self) -> bool:
+        """Whether a job is seeing to its copies. Without a quorum, one of its hosts may be lost."""
+        return self.host.is_keeping and self._has_quorum
+
+    def relays(self) -> tuple[list[str], list[str]] | None:
+        """Who has shared this host's pieces, and who else could take them, the next place first."""
+        plan, own, partners = self.agreement.plan, self.agreement.id, self.host.partners
+        if not partners or plan.end or self.host.report.is_leaving:
+            return None
+        at = plan.places.index(own) if own in plan.places else 0
+        ring = dict.fromkeys((*plan.places[at:], *plan.places[:at], *sorted(partners)))
+        ring.pop(own, None)
+        return [it for it in ring if it in partners], [it for it in ring if it not in partners]
+
     def turn(self, now: float) -> Exit | None:
         agreement, host = self.agreement, self.host
         agreement.peers.advance(now)

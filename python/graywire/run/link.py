@@ -37,8 +37,8 @@ class Link:
         host, port = options.endpoint
         addresses = _resolve(host, options.join_timeout)
         #: With no key, the launchers are one user's on one machine.
-        self._is_confined = not secret and options.hosts > 1
-        if self._is_confined:
+        self.is_confined = not secret and options.hosts > 1
+        if self.is_confined:
             if not all(map(_is_own, addresses)):
                 raise ValueError(
                     "these launchers span machines, so anyone who reaches them could join the "
@@ -55,7 +55,7 @@ class Link:
         command = options.rdzv_id, *sizes
         program = options.training_script, options.training_script_args
         words = _VERSION, secret and _native.read_key(secret).hex(), command, program
-        self._key = hmac.digest(b"", json.dumps([it or None for it in words]).encode(), "sha256")
+        self.key = hmac.digest(b"", json.dumps([it or None for it in words]).encode(), "sha256")
         where = _LOOPBACK if host in ("localhost", _LOOPBACK) else ""
         # Calls have a socket of their own, as those to hosts that are off may fill its buffer.
         self.socket, self._calls = _open(where, port), _open(where, 0)
@@ -102,9 +102,9 @@ class Link:
                 # That only says what became of a datagram that was sent.
                 continue
             mac, body = data[:_MAC_BYTES], data[_MAC_BYTES:]
-            if not hmac.compare_digest(mac, hmac.digest(self._key, body, "sha256")):
+            if not hmac.compare_digest(mac, hmac.digest(self.key, body, "sha256")):
                 self._warn("%s has another command line, release or GRAYWIRE_KEY", source[0])
-            elif not self._is_confined or self._is_own_users(body, source):
+            elif not self.is_confined or self._is_own_users(body, source):
                 text, _, packed = body.partition(b"\n")
                 plan = Plan(*from_json(json.loads(zlib.decompress(packed)))) if packed else None
                 yield json.loads(text), plan
@@ -119,7 +119,7 @@ class Link:
             if datagram.plan is not self._plan[0]:
                 self._plan = datagram.plan, zlib.compress(json.dumps(datagram.plan).encode())
             body += b"\n" + self._plan[1]
-        self._sent[datagram.address].append(mac := hmac.digest(self._key, body, "sha256"))
+        self._sent[datagram.address].append(mac := hmac.digest(self.key, body, "sha256"))
         # The first try may only report what became of an earlier datagram.
         for _ in range(2):
             with contextlib.suppress(OSError):

@@ -19,7 +19,7 @@ import numpy as np
 from graywire.torch._train.pieces import Bytes, name_of, size_of
 from graywire.torch._train.records import PREFIX
 
-_MARK, _LOCK, _SPENT = "mark.", "used", "spent."
+_MARK, _LOCK, SPENT = "mark.", "used", "spent."
 #: Begins the names of the files that have the steps' digests.
 HISTORY = "steps."
 
@@ -92,7 +92,7 @@ class Folder:
         for name in sorted(set(self.files()).difference(names), reverse=True):
             with contextlib.suppress(OSError):
                 if name in self._mapped:
-                    self._rename(name, f"{_SPENT}{self._mapped[name][1]}")
+                    self._rename(name, f"{SPENT}{self._mapped[name][1]}")
             self._remove(name)
 
     def drop_spent(self) -> None:
@@ -123,7 +123,7 @@ class Folder:
         self._held.close()
 
     def _spent(self) -> list[str]:
-        return [it for it in self._mapped if it.startswith(_SPENT)]
+        return [it for it in self._mapped if it.startswith(SPENT)]
 
     def _is_mapped(self, name: str) -> bool:
         """Whether the file is still the one that was mapped, in full, and in no other folder."""
