@@ -274,7 +274,19 @@ def test_fe4_a_checkpoint_stays_whole_until_all_ranks_come_to_write_it_again(sit
     assert site.run("A", main)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FE3")
+def test_fe3_a_checkpoint_that_is_written_again_alike_counts(site):  # noqa: F811
+    def main():
+        enter(site)
+        own = dict(save_strategy="steps", save_steps=3, every=50)
+        started_at(site, True, until("step_begin", 11), **own)
+        left = Path("out/checkpoint-6/trainer_state.json").read_bytes()
+        started_at(site, "out/checkpoint-3", until("step_begin", 8), **own)
+        by_one(Path("out/checkpoint-6/trainer_state.json").write_bytes, left)
+        return started_at(site, True, **own)
+
+    assert site.run("AB", main) == (6, 12)
+
+
 def test_fe3_a_copy_with_other_times_does_not_find_the_abandoned_run(site):  # noqa: F811
     def main():
         enter(site)

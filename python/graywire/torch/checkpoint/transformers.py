@@ -1,5 +1,6 @@
 """Hugging Face's Trainer, with saves to the hosts' memory between its own checkpoints."""
 
+import hashlib
 import json
 import logging
 import os
@@ -13,6 +14,7 @@ from transformers import EarlyStoppingCallback, Trainer, TrainerState
 from transformers.trainer import SCHEDULER_NAME, TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 
+from graywire.torch.checkpoint import _disk
 from graywire.torch.checkpoint._paths import current
 from graywire.torch.checkpoint._ranks import Ranks
 from graywire.torch.checkpoint._series import Note, Series, check_steps
@@ -26,6 +28,8 @@ _log = logging.getLogger("graywire")
 _END = "graywire_end"
 #: Is beside that if early stopping ended the training, and has the patience that ran out.
 _PATIENCE = "graywire_patience"
+#: Begins the name of an empty file in a checkpoint of a run that was left. Any copy of it has that.
+_LEFT = "graywire_left."
 
 
 class _Own(NamedTuple):
@@ -37,6 +41,8 @@ class _Own(NamedTuple):
     #: Under `save_only_model` it has not.
     has_optimizer: bool
     is_at_epochs_end: bool
+    #: The file that says it was left. Its name has a digest, as plain Trainer may write here again.
+    mark: Path
 
 
 class MemoryTrainer(Trainer):  # type: ignore[misc]
@@ -142,15 +148,15 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
             if not (step.isdecimal() and current(file).exists()):
                 continue
             try:
-                state = json.loads(file.read_bytes())
+                state = json.loads(data := file.read_bytes())
             except ValueError:
                 _log.warning("%s is not whole, so that checkpoint is passed over", file)
                 continue
             is_last = (state["epoch"] or 0) % 1 == 0 or int(step) >= state["max_steps"]
             is_whole = file.with_name(SCHEDULER_NAME).exists()
-            found.append(
-                _Own(int(step), str(file.parent), file.stat().st_mtime_ns, is_whole, is_last)
-            )
+            mark = folder / (_LEFT + hashlib.sha256(data).hexdigest()[:32])
+            written_ns = file.stat().st_mtime_ns
+            found.append(_Own(int(step), str(folder), written_ns, is_whole, is_last, mark))
         return sorted(found)
 
     def init_hf_repo(self, *arguments: Any, **named: Any) -> None:
@@ -183,6 +189,10 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
 
     def _abandon_all_but(self, path: str) -> None:
         others = [it for it in self._checkpoints() if not Path(it.path).samefile(path)]
+        # The marks count only once the note names their checkpoints.
+        for it in others:
+            it.mark.touch()
+            _disk.sync(it.mark.parent)
         abandoned = {Path(it.path).name: it.written_ns for it in others}
         self._series.write_note(path, self.state.global_step, abandoned)
 
@@ -249,6 +259,8 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         if self.args.should_save:
             folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
             (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
+            for mark in current(folder).glob(f"{_LEFT}*"):
+                mark.unlink(missing_ok=True)
         self.accelerator.wait_for_everyone()
         super()._save_checkpoint(model, trial, *arguments, **named)
 
@@ -289,4 +301,6 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
 
 
 def _is_abandoned(own: _Own, note: Note | None) -> bool:
-    return note is not None and note.abandoned.get(Path(own.path).name) == own.written_ns
+    if not note or (name := Path(own.path).name) not in note.abandoned:
+        return False
+    return current(own.mark).exists() or note.abandoned[name] == own.written_ns
