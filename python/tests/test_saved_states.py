@@ -18,7 +18,7 @@ from test_checkpoints import Site, error_of, site  # noqa: F401
 from test_documented_loops import printed
 from test_memory_strategy import fit
 from test_memory_trainer import outcome, trainer_of
-from torch.distributed.checkpoint.state_dict import get_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import graywire.torch.checkpoint as checkpoint
@@ -140,6 +140,40 @@ def test_the_pages_loop_goes_on_with_all_of_its_optimizers_state(site):  # noqa:
         enter(site)
         run(4)
         return run(STEPS) == learn(*parts("lookahead"), range(STEPS))
+
+    assert site.run("AB", main)
+
+
+@pytest.mark.parametrize("kind", ["replicas", "sharded"])
+@pytest.mark.parametrize("is_flat", [False, True])
+def test_ur1_a_template_that_lacks_part_of_the_optimizers_state_is_refused(site, kind, is_flat):  # noqa: F811
+    """As the released page's loop has it, which takes the template from a new optimizer."""
+
+    def make():
+        model, optimizer = parts("lookahead", kind)
+        # For a weight that has had no gradient, that loop asks for too much, and PyTorch refuses.
+        model.unused.requires_grad_(False)
+        return model, optimizer
+
+    def by_name(model, optimizer):
+        options = StateDictOptions(flatten_optimizer_state_dict=is_flat)
+        weights, moments = get_state_dict(model, optimizer, options=options)
+        return {"model": weights, "optimizer": moments, "ema": {"state": {"count": 1}}}
+
+    def load(state):
+        dcp.load(state, storage_reader=checkpoint.Reader(site.folder, memory=site.memory))
+
+    def main():
+        learn(*(own := make()), range(4), kind)
+        own[1].state[own[0].first.weight]["unused"] = torch.zeros(0)
+        dcp.save(by_name(*own), storage_writer=checkpoint.Writer(site.folder, memory=site.memory))
+        new = by_name(*make())
+        assert "entries of an optimizer's state" in error_of(lambda: load(new))
+        load({"model": new["model"]})
+        del own[1].state[own[0].first.weight]["unused"]
+        learn(*(grown := make()), range(6), kind)
+        load(by_name(*grown) | {"ema": {}})
+        return bits(grown[1].state_dict()["state"]) == bits(own[1].state_dict()["state"])
 
     assert site.run("AB", main)
 

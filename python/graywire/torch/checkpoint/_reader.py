@@ -7,6 +7,7 @@ import logging
 import os
 import pickle
 import time
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -96,7 +97,18 @@ class Reader(FileSystemReader):
         metadata: Metadata = pickle.loads(contents.later or contents.on_disk or b"")
         metadata.storage_meta = getattr(metadata, "storage_meta", None) or StorageMeta()
         metadata.storage_meta.load_id, self.save_id = self.load_id, metadata.storage_meta.save_id
+        self._entries = metadata.state_dict_metadata
         return metadata
+
+    def prepare_global_plan(self, plans: list[LoadPlan]) -> list[LoadPlan]:
+        asked = {it.storage_index.fqn for plan in plans for it in plan.items}
+        if left := _left_of_optimizers(self._entries, asked):
+            raise GraywireError(
+                f"this load would leave out {len(left)} entries of an optimizer's state in "
+                f"{self.path}, such as `{left[0]}`. A new optimizer lacks what later steps make. "
+                "Load it with `graywire.torch.checkpoint.restore`, or add them to the template"
+            )
+        return super().prepare_global_plan(plans)
 
     def read_data(self, plan: LoadPlan, planner: LoadPlanner) -> Future[None]:
         memory, contents, needs = self._found, self._contents, set[str]()
@@ -147,6 +159,19 @@ class Reader(FileSystemReader):
             memory.host.latest = memory.folder
             memory.host.is_on_disk[memory.folder] = not contents.later
             return super().read_data(plan, planner)
+
+
+def _left_of_optimizers(entries: Mapping[str, object], asked: set[str]) -> list[str]:
+    """An optimizer is loaded whole or not at all. A load takes one if it takes all of its groups."""
+    # No rank reads anything for a tensor with no elements.
+    unread = [k for k, it in entries.items() if k not in asked and all(getattr(it, "size", ()))]
+
+    def owners(keys: Iterable[str]) -> set[str]:
+        parts = (f".{it}".partition(".param_groups.") for it in keys)
+        return {owner for owner, found, _ in parts if found}
+
+    states = tuple(f"{it}.state." for it in owners(asked) - owners(unread))
+    return sorted(it for it in unread if f".{it}".startswith(states))
 
 
 def _await_pieces(ranks: Ranks, folder: Path, contents: _disk.Contents, names: set[str]) -> str:
