@@ -1,6 +1,7 @@
 """A recovery never contradicts a step that has ended. What no step has yet shown is the caller's."""
 
 import collections
+import copy
 import os
 import random
 import shutil
@@ -15,7 +16,7 @@ import torch.distributed as dist
 from plain_loop import Trial
 from test_train_internals import fitting, layers
 from torch.nn.parallel import DistributedDataParallel
-from training import Drill, assert_same_bits, init
+from training import Drill, assert_same_bits, bits, init
 
 import graywire.torch
 from graywire.torch import Refused, Run, train
@@ -67,6 +68,38 @@ def test_if_no_step_that_it_changes_had_ended_the_run_goes_on_as_from_a_checkpoi
     assert trial.run("plain") == trial.run("harmed", stop=9) == trial.run("harmed") == [None]
     (plain,), (harmed,) = trial.log("plain"), trial.log("harmed")
     assert harmed[:11] == plain[:10] + plain[8:9] and len(harmed) == 16 and harmed[-1] != plain[-1]
+
+
+@pytest.mark.parametrize("name", ["TC7", "TE4", "TG5", "TH3", "a sound loader"])
+def test_nor_would_a_return_to_a_checkpoint_of_all_the_state_be_safe(job, name):
+    """So no doubt about these could be settled by passing the snapshot over."""
+
+    def build():
+        torch.manual_seed(0), random.seed(0), np.random.seed(0)
+        if name in HIDDEN:
+            return HIDDEN[name](None)
+        return loaders.epochs(loaders.Loader(loaders.Rows(lambda: 1), 4))
+
+    def batches(run):
+        seen = []
+        run.state["model"].register_forward_pre_hook(lambda _, rows: seen.append(bits(rows)))
+        # Every fourth step reads no batch.
+        [run.step(n) for n in (9, 10, 11, 13)]
+        return seen
+
+    def main():
+        init()
+        calm = build()
+        [calm.step(n) for n in range(8)]
+        saved = copy.deepcopy({key: it.state_dict() for key, it in calm.state.items()})
+        drawn = torch.get_rng_state(), random.getstate(), np.random.get_state()
+        expected, resumed = batches(calm), build()
+        [it.load_state_dict(saved[key]) for key, it in resumed.state.items()]
+        torch.set_rng_state(drawn[0]), random.setstate(drawn[1]), np.random.set_state(drawn[2])
+        return batches(resumed) == expected
+
+    job.size = 1
+    assert job.run(main) == [name not in HIDDEN]
 
 
 def on_the_last_rank(_):
