@@ -14,7 +14,7 @@ from test_checkpoints import BOTH, DISK, MEMORY, Site, by_one, error_of
 
 from graywire.torch._train import runs
 from graywire.torch._train.placement import Placement
-from graywire.torch.checkpoint import Writer, _disk, _rescue
+from graywire.torch.checkpoint import Reader, Writer, _disk, _rescue
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -123,6 +123,31 @@ def test_pieces_that_are_being_joined_may_be_left_at_any_line(site, monkeypatch)
         else:
             assert site.on_disk() == 2
     assert lines > 50 and site.on_disk() == 2 and site.run("C", site.load) == (2, "disk")
+
+
+def test_fc10_a_watchers_join_fails_neither_a_load_nor_a_save(site, monkeypatch):
+    def script():
+        read = Reader.read_data
+
+        def late(*arguments):
+            assert _rescue.join(site.folder, "watcher", may_interrupt=False, may_be_read=True)
+            return read(*arguments)
+
+        Reader.read_data = late
+        return site.load()
+
+    site.run("AB", site.saves(1, 2)), leave(site, "AB")
+    has_all, claims = _rescue.has_all, []
+    with monkeypatch.context() as patch:
+        # A save begins just after the watcher has seen that none is under way.
+        begin = lambda: claims.append(_disk.claim(site.folder, "a" * 32))  # noqa: E731
+        patch.setattr(_rescue, "has_all", lambda *it: begin() or has_all(*it))
+        assert not _rescue.join(site.folder, "watcher", may_interrupt=False)
+    assert _disk.under_way(site.folder) == {"a" * 32}
+    [it.unlink() for it in claims[0].drafts.values()]
+    assert site.run("C", script) == (2, "disk") and site.on_disk() == 2
+    site.run("CD", lambda: site.save(3))
+    assert not _rescue.listed(site.folder)
 
 
 def test_a_run_that_has_only_read_a_folder_stops_no_save_there(site):

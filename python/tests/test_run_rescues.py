@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 import torch
@@ -17,6 +18,7 @@ from test_run_spares import Hosts
 
 from graywire import _lease
 from graywire.run import __main__ as launcher
+from graywire.torch._train import watcher
 from graywire.torch.checkpoint import _disk, _rescue
 
 pytestmark = [
@@ -224,12 +226,20 @@ def test_fc10_so_does_one_whose_launchers_are_all_told_to_end(start):
     assert run.join("AB") == [143] * 2 and run.on_disk() == 3
 
 
-@pytest.mark.xfail(strict=True, reason="FC10: no later run knows of the folder")
-def test_known_issue_fc10_and_one_whose_launchers_are_killed_once_they_have_written(start):
+def test_fc10_and_one_whose_launchers_are_killed_once_its_watchers_give_them_up(start):
+    (run := start("--nnodes=2")).saving("AB", 2)
+    run.signal("AB", signal.SIGSTOP), run.kill("AB")
+    # They wait a minute for their launchers.
+    time.sleep(watcher._GRACE_S), until(lambda: not list(run.folder.glob("[AB]/memory/*")))
+    assert run.on_disk() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="FC10: no process is left to join the pieces")
+def test_known_issue_fc10_and_one_that_is_killed_with_them_once_it_has_written(start):
     (run := start("--nnodes=2")).saving("AB", 2)
     latest = run.folder / "latest"
     run.empty("A"), until(lambda: _rescue.has_all(latest, _disk.look(latest).pieces()))
-    run.signal("AB", signal.SIGSTOP), run.kill("AB")
+    run.signal("AB", signal.SIGSTOP), run.empty("B"), run.kill("AB")
     assert run.on_disk() == 2
 
 
@@ -275,5 +285,6 @@ def test_under_torchrun_the_watcher_writes_before_it_erases(start):
     command = [*torchrun, "--local-addr=127.0.0.1", "--no-python", "sh", "-c", wrapper]
     subprocess.run(command, check=True, timeout=PATIENCE_S)
     until(lambda: not list(run.folder.glob("memory/*")))
+    assert run.on_disk() == 2
     start("--nnodes=2").boot("AB")
     assert run.loads(2) == {("2", "True")}

@@ -51,11 +51,11 @@ def erase_if_unused(root: str, is_over: bool = False) -> None:
             shutil.rmtree(root, ignore_errors=True)
 
 
-def _write_out(root: str, names: list[str]) -> bool:
+def _write_out(root: str, names: list[str], joins: bool = False) -> bool:
     """Whether the disk now has all that this host had of any checkpoint that was only in memory."""
     if not any(it.startswith("call.checkpoint_") for it in names):
         return True
-    program = "import sys, graywire.torch.checkpoint._rescue as it; it.main(sys.argv[1])"
+    program = f"import sys, graywire.torch.checkpoint._rescue as it; it.main(sys.argv[1], {joins})"
     return not subprocess.call([sys.executable, "-c", program, root], stdin=subprocess.DEVNULL)
 
 
@@ -114,6 +114,9 @@ def _watch(root: str, size: int, rank: str, launcher: str) -> None:
         _await_end(root, launcher, 0)
         _write_out(root, os.listdir(root))
     _await_end(root, launcher or rank, size)
+    if launcher:
+        # It has not joined the pieces, or it would have erased this directory.
+        _write_out(root, os.listdir(root), joins=True)
     fcntl.flock(lock, fcntl.LOCK_UN)
     erase_if_unused(root)
 

@@ -171,15 +171,32 @@ def check_files(folder: Path, sizes: Mapping[str, int]) -> None:
 
 def claim(folder: Path, save: str) -> Claim:
     """Also removes the files of saves that have failed, which may have filled the disk."""
-    drafts = _drafts(current(folder), save)
-    for draft in drafts.values():
-        draft.touch()
-    # NFS drops its listing of a directory in which it has made a file. So of two saves that begin
-    # together, at least one sees the other's drafts.
-    for other in under_way(folder) - {save}:
+    for other in _begin(folder, save):
         _drafts(folder, other)[INDEX].unlink(missing_ok=True)
         with contextlib.suppress(FileNotFoundError):
             _drafts(folder, other)[METADATA].replace(folder / f"graywire.{other}.void")
+    return _claimed(folder, save)
+
+
+def claim_if_idle(folder: Path, save: str) -> Claim | None:
+    """Makes no other save fail."""
+    if _begin(folder, save):
+        remove(_drafts(folder, save).values())
+        return None
+    return _claimed(folder, save)
+
+
+def _begin(folder: Path, save: str) -> set[str]:
+    """Returns the other saves that are under way."""
+    for draft in _drafts(current(folder), save).values():
+        draft.touch()
+    # NFS drops its listing of a directory in which it has made a file. So of two saves that begin
+    # together, at least one sees the other's drafts.
+    return under_way(folder) - {save}
+
+
+def _claimed(folder: Path, save: str) -> Claim:
+    drafts = _drafts(current(folder), save)
     # In this order, a save that has a note and is not the folder's will never be.
     notes = _listed(folder, _NOTE)
     try:

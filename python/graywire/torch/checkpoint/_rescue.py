@@ -101,10 +101,14 @@ def commit(claim: _disk.Claim, contents: _disk.Contents) -> None:
         _remove_if_empty(claim.folder)
 
 
-def join(folder: Path, run: str, may_interrupt: bool) -> bool:
+def join(folder: Path, run: str, may_interrupt: bool, may_be_read: bool = False) -> bool:
     """Makes the latest save the folder's checkpoint, if all its pieces are there.
 
-    One host of the ``run`` does it. It is a save like any other, and makes any that has begun fail.
+    One host of the ``run`` does it. It is a save like any other, and one that begins later makes it fail.
+
+    Args:
+        may_interrupt: Whether a save that has begun is to fail, and not this one.
+        may_be_read: Whether a job may be loading the pieces. They then stay until the next save.
     """
     if not current(folder).is_dir() or (_disk.under_way(folder) and not may_interrupt):
         return False
@@ -114,9 +118,9 @@ def join(folder: Path, run: str, may_interrupt: bool) -> bool:
         (turn := folder / PIECES / f"joined.{run}").touch(exist_ok=False)
     except (FileExistsError, FileNotFoundError):
         return False
-    claim = _disk.claim(folder, secrets.token_hex(16))
-    if claim.before != contents:
-        _disk.remove([*claim.drafts.values(), turn])
+    claim = (_disk.claim if may_interrupt else _disk.claim_if_idle)(folder, secrets.token_hex(16))
+    if not claim or claim.before != contents:
+        _disk.remove([*(claim.drafts.values() if claim else ()), turn])
         _remove_if_empty(folder)
         return False
     # If this fails, a later save removes the files.
@@ -124,7 +128,9 @@ def join(folder: Path, run: str, may_interrupt: bool) -> bool:
     for name, pieces in contents.files.items():
         _replace(folder / name, _in_turn(folder, pieces), folder / PIECES)
     _disk.check_files(folder, {k: sum(map(size_of, it)) for k, it in contents.files.items()})
-    commit(claim, _disk.Contents(contents.later, None, contents.files))
+    (_disk.commit if may_be_read else commit)(
+        claim, _disk.Contents(contents.later, None, contents.files)
+    )
     return True
 
 
@@ -189,12 +195,17 @@ def _remove_if_empty(folder: Path) -> None:
         (folder / PIECES).rmdir()
 
 
-def main(root: str) -> None:
-    """For the watcher that is about to erase a run's directory. It keeps that if this raises."""
+def main(root: str, joins: bool = False) -> None:
+    """For the watcher that is about to erase a run's directory. It keeps that if this raises.
+
+    One that ``joins`` does so in place of its launcher, and cannot know that no job goes on.
+    """
     errors = []
     for folder, copies in copies_in(Path(root)).items():
         try:
             write_out(folder, copies)
+            if joins:
+                join(folder, "watcher", may_interrupt=False, may_be_read=True)
         except (OSError, GraywireError) as error:
             errors.append(error)
     if errors:
