@@ -14,11 +14,12 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from graywire.torch._train import records
 from graywire.torch._train.directory import folders_in
-from graywire.torch._train.folder import SPENT, entries
+from graywire.torch._train.folder import SPENT, entries, is_sound
 from graywire.torch._train.headroom import headroom
-from graywire.torch._train.lineages import records_in
 from graywire.torch._train.pieces import size_of
 
 _PIECE = re.compile(r"[0-9a-f]{32}-[0-9]{1,12}")
@@ -68,9 +69,11 @@ class Guests:
         if not times:
             return None
         _, lineage = max(times)
-        distinct = {it.name: it.parent for it in kept[lineage]}
+        distinct = {it.name: it for it in kept[lineage]}
         if distinct.keys() != self._named[0]:
-            found = (x for it in set(distinct.values()) for x in records_in(it))
+            # They are not mapped, since a rank may cut a file short to use it again.
+            read = {name: np.fromfile(it, np.uint8) for name, it in distinct.items()}
+            found = (records.decode(it) for name, it in read.items() if is_sound(name, it))
             self._named = set(distinct), {name for it in found for name in it.owners()}
         held = pieces_in(folders[lineage])
         return Snapshot(lineage, {k: it for k, it in held.items() if k in self._named[1]})
