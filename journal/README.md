@@ -9,6 +9,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [one-place-for-all.md](one-place-for-all.md): the cases in which ranks must prove by a step, or a copy of the state, that they are at one place.
 - [counting-runs.md](counting-runs.md): a wrapper's n-th run meets only the others' n-th.
 - [last-copies.md](last-copies.md): every host writes out the pieces that the folder lacks, in place of the launchers' notes of who has the last copy.
+- [copies-between-jobs.md](copies-between-jobs.md): launchers make the lost copies of a snapshot again while no job can.
 - [descent.md](descent.md): how a snapshot proves that the run descends from it.
 - [hidden-state.md](hidden-state.md): digests of the next batches, and files' dates in the label. Both were built, and lost.
 - [resuming-frameworks.md](resuming-frameworks.md): the adapters save only where their frameworks could, and a save says what is loaded.

@@ -24,4 +24,23 @@ Later commits, which change the launcher, the adapters, the plugin and the agent
 | The next job's load | 2.19, 2.21, 2.31 | 2.13, 2.11, 2.21 |
 | From a host's silence to the first step | 6.95, 6.88, 6.77 | 6.74, 6.42, 6.87 |
 
-Only the save to disk is slower in every run, by about 10%. PyTorch's own writer also took 1.12 to 1.13 s beside the new build, against 0.92 to 1.14, so part of that may be the disk. It was not profiled.
+Only the save to disk is slower in every run, by about 10%. PyTorch's own writer also took 1.12 to 1.13 s beside the new build, against 0.92 to 1.14, so part of that may be the disk. It was not profiled then.
+
+## The save to disk
+
+No cause was found in the code, and the gap did not repeat outside the noise. These runs had `--count 7`, on two cores of a busy machine, with a debug build beside the release. Each figure is one run's median, and they only guide.
+
+| Seconds | `c39960d5` | Now |
+|---|---|---|
+| The whole save, with timers in it | 1.50, 1.56 | 1.74, 1.54 |
+| Of that, on the first rank: `write` and `fsync` | 0.468, 0.456 | 0.472, 0.445 |
+| The copies in memory | 0.282, 0.285 | 0.252, 0.231 |
+| Removing the last save's files | 0.057, 0.051 | 0.073, 0.055 |
+| The claim, the looks at the folder, and its syncs | 0.003, 0.003 | 0.008, 0.003 |
+| The whole save, with no timers | 1.29 | 1.25 |
+| The whole save, to a folder in tmpfs | 0.97, 0.90, 0.90 | 0.98, 1.06, 0.85 |
+
+What the fixes added to a save to disk is in the row of the claim, and takes at most 5 ms of the 130 that were missing. PyTorch's own writer took from 0.38 to 0.82 s on the same disk in those minutes.
+
+The write comes after the copies in memory, so [a patch](save-overlap.patch) for `1e806cca` starts the disk first, and waits for it last. It took 1.77, 1.57 and 1.29 s, in turn with 1.28, 1.52 and 1.45 without it.
+That is no gain here, and it keeps dirty pages beside the messages' memory, so it was not kept. It may gain on a disk that is slower than the cores.

@@ -48,7 +48,27 @@ A fall to no checkpoint at all is ambiguous: the script may have been struck as 
 [TR10](bugs/TR10-a-replay-saves-over-a-later-checkpoint.md) has one complete fix: never replay a step behind the latest checkpoint. But then any fault within two steps of a save recovers from the checkpoint, and a checkpoint that lacks a generator or a
 loader's place gives other bits. That trades a rare loss of steps for a commoner wrong answer. To hold back signals during a replay would miss saves by a clock, and a signal that came before `train`.
 
-A save on a signal always falls in that window, and is followed by an exit or a new launcher. Those two cases now yield, and so does any job whose ranks the launcher has asked to end. What is left needs a fault beside a save, and then a second event within the replay.
+A save on a signal always falls in that window, and is followed by an exit or a new launcher. Those two cases now yield, and so does any job whose ranks the launcher has asked to end. That left a fault within two steps of a save, and then a second event within the replay. Two more rules narrow it.
+
+- The snapshot that a checkpoint brings on gets a record as soon as its pieces are copied. A record proves nothing by itself and the last snapshot stays, so this needs no second commit. It only lacks the digests of the next step.
+  A fault in that step now resumes exactly, under a new launcher too, and so does one between two checkpoints in a row.
+- A script that has a handler for a signal yields to its checkpoint. That covers a signal from anyone, before `train` or in the replay, however the script exits. To hold signals back would cover only those that come inside `train`.
+
+In what remains, the fault comes after the save and before that record. The state of that step then exists only in the checkpoint. If the checkpoint lacks some of it, the only way to the same bits is to run the earlier steps, which may write what they like.
+So no recovery has both, and `train` cannot tell a script that saves by a clock from one that saves by the step. It replays, since to yield would make every such fault inexact, where the loss needs a clock to strike as well.
+
+## A host that has left
+
+A finished run's notes reach only hosts that meet one which heard of the end. For a job of strangers the only evidence is on the old host itself.
+
+| Option | Outcome |
+|---|---|
+| Resume only with proof that the old launch had ended | Not built. A launcher that is killed leaves none, and a requeue on all hosts but one is promised to resume |
+| Keep the notes in the user's home too | Not built. Pods share none, and a library should not leave files there |
+| **A launcher marks its copies when it knows that the run may go on without it** | Kept |
+
+A launcher with no spares that has lost its quorum sets no mark. That is the usual requeue, in which the other host has died and the scheduler ends the job.
+All hosts may be marked, as when a switch fails. So marked copies still count if they are of most of the job's ranks, without which it could hardly have gone on.
 
 ## The test
 

@@ -36,3 +36,20 @@ and which native readers such as `torch.load`'s go around.
 
 It was not kept. Nothing in a file's date tells an input from a log, and a named run's miss is a refusal at each requeue. Data that each job copies to its hosts' disks would miss likewise.
 The commonest way into J1 was a finished run's snapshot, which [notes now close](descent.md).
+
+## One outcome for doubt
+
+The proposal was to look for nothing more, and to treat whatever cannot be trusted as a miss: all ranks go back to `start`. That is safe only if `start` is more exact than the snapshot.
+
+It is not. `test_nor_would_a_return_to_a_checkpoint_` in `python/tests/test_train_replays.py` saves every `state_dict` and the global generators at step 8 of a plain loop, and loads them into a new build.
+The scripts of TC7, TE4, TG5 and TH3 all get other batches, and a sound loader gets the same. What the snapshot lacks is in no `state_dict`, so a checkpoint lacks it too.
+
+| Record | What would have to count as doubt | What the miss would do |
+|---|---|---|
+| TC7 | Workers that can reach a large declared value | Other batches, as tested |
+| TE4, TG5, TH3 | Any stream that has a `state_dict` | Other batches, as tested |
+| J1 | Any script that reads a file | The same changed file is read |
+| BK2 | Any state that is compared in slices | The same steps run again, and none is compared |
+
+So a miss would cost the sound scripts of each kind every step since their checkpoint, and would take from the others the comparison that refuses them today. Only a return to step 0 is exact for the loaders, and nothing is for a changed file.
+To refuse every such run is the other single outcome, and takes in nearly every real script. No code was changed.

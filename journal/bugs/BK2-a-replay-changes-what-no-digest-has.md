@@ -16,6 +16,8 @@ Left: the other slices of other steps. A digest that notices any change must rea
 The native digest of those 390 MB was then timed, for 31 linear layers under AdamW on one thread: 22 ms, which is 10.5%, 2.7% and 0.9% of steps of 16, 256 and 1,024 rows. Slices are already dropped once a whole digest takes 1%. To copy the state took 38 ms.
 A hash in the background would race with the next step's update, unless the state were first copied, which reads the same bytes. The tensors' version counts miss writes through `.data` and NumPy. So that stays on the caller's side, where a restart from a checkpoint leaves all of it.
 
+[Nor can doubt be given one outcome here](../hidden-state.md#one-outcome-for-doubt). Every large state is sliced, so none would ever resume, and a restart from a checkpoint repeats the same steps with no comparison at all.
+
 **Test.** `test_bk2_a_step_that_has_written_a_checkpoint_is_compared_whole`, and `test_known_issue_bk2_`, which is expected to fail. Also `test_bk2_any_change_to_a_step_that_had_ended_is_refused`, and 27 kinds of change in `test_the_digest_shows_a_change_and_one_of_its_slices_does`.
 
 **Cost.** One whole digest for each checkpoint. See [the figures](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended). A logger that draws from a global generator at times of its own now has a recovery refused, whichever replayed step it strikes.

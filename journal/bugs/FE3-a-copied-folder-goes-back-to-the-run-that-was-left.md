@@ -1,6 +1,6 @@
 # FE3: A copied folder goes back to the run that was left
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A tester, at 9fee6ddf.
 
@@ -8,8 +8,8 @@
 
 **Cause.** An abandoned checkpoint is known by the time of its `trainer_state.json`, in nanoseconds.
 
-**Fix.** None yet. A digest of that file would also match a checkpoint that the new run has written again alike. A mark in the folder was not tried.
+**Fix.** A rollback leaves an empty file in each checkpoint that it abandons, so every copy has it. `MemoryTrainer` removes that when it writes the checkpoint again. The file's name has a digest of `trainer_state.json`, in case plain Trainer does. The digest alone would also match a checkpoint that the new run has written again alike. The marks are synced before the note that makes them count.
 
 **Test.** `test_fe3_` in `python/tests/test_memory_trainer.py`.
 
-**Cost.** None. The test is expected to fail.
+**Cost.** One empty file and one sync for each abandoned checkpoint.

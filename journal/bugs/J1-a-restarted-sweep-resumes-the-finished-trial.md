@@ -16,6 +16,8 @@ A narrower rule was tried: a record counts if it is given to any call that canno
 
 [To put files' sizes and dates in the label](../hidden-state.md#files) was built, and not kept. It missed a changed file as it should, but also lost the snapshot of a script that appends to a log.
 
+[A miss on doubt cannot cover files](../hidden-state.md#one-outcome-for-doubt). Every script reads some, so none would ever resume, and a checkpoint would go on with the changed file just as the snapshot does.
+
 **Test.** `test_snapshot_calls.py`, from `test_a_trial_that_is_built_otherwise_never_resumes_the_last` on, and the `test_j1_` tests in `test_snapshot_trials.py`. `test_a_files_contents_are_the_callers_to_keep` there shows the caller's side.
 
 **Cost.** A snapshot that does not match costs two more builds. A value that differs and that a step can reach sends the run back to `start` with a warning, or has a named run refused, until it is named in `ignore`.

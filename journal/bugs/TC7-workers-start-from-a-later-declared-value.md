@@ -20,6 +20,8 @@ To lift the limits was tried. The expected failure then passed, but a snapshot o
 
 [To digest the next batches ahead](../hidden-state.md) was built, and not kept. It refused the test's script in its rehearsal, but also a sound one, and misses a value that first matters later.
 
+[To pass the snapshot over on doubt is no fix](../hidden-state.md#one-outcome-for-doubt): a checkpoint of all the declared state gives this script other batches too.
+
 **Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a loader's snapshot has up to three more copies of what it can reach, each of at most 16 MiB beyond the declared containers.

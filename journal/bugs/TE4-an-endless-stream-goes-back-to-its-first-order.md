@@ -16,6 +16,8 @@ Left: a wrong order that gives the same last batch, as one in *n* does for *n* s
 
 [To digest the next batches ahead](../hidden-state.md) was built, and not kept. It refused the test's script at its recovery, but a stream whose wrong order showed later still ended with other bits.
 
+[To pass the snapshot over on doubt is no fix](../hidden-state.md#one-outcome-for-doubt): a checkpoint of all the declared state gives this script other batches too.
+
 **Test.** `test_te4_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a stream's workers digest each batch, and its run ends at the fault. So does that of a stream that draws and puts a clock's reading in its rows.

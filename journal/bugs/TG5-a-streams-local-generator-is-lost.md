@@ -18,6 +18,8 @@ Left, for samplers and streams with no workers: a snapshot from before that firs
 
 [To digest the next batches ahead](../hidden-state.md) was built, and not kept. It cannot be done for a loader with no workers, whose every batch may change declared values.
 
+[To pass the snapshot over on doubt is no fix](../hidden-state.md#one-outcome-for-doubt): a checkpoint of all the declared state gives this script other batches too.
+
 **Test.** `tg5_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Each batch of such a loader looks through its iterator's frames. A sound stream is refused if it has drawn from a local generator, will not use that state again, and does not bring it back.

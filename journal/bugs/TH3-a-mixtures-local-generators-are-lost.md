@@ -14,6 +14,8 @@ Left: sources that a `zip` or a list holds. The search does not reach their fram
 
 [Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
 
+[To pass the snapshot over on doubt is no fix](../hidden-state.md#one-outcome-for-doubt): a checkpoint of all the declared state gives this script other batches too.
+
 **Test.** `test_th3_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** The workers of such a stream digest each batch, as those of [TG5](TG5-a-streams-local-generator-is-lost.md) do.

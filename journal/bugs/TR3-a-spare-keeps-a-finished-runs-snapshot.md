@@ -1,6 +1,6 @@
 # TR3: A spare keeps a finished run's snapshot, and the next run resumes it
 
-**State:** partly mended. A job none of whose hosts has heard of the run's end still resumes it.
+**State:** partly mended. A host that cannot know that it was left behind still gives its snapshot to a job of strangers.
 
 **Found by.** A tester, on the unchanged programs of `c39960d5`.
 
@@ -10,8 +10,10 @@
 
 **Fix.** [A snapshot is loaded only on proof of descent](../descent.md). The hosts that see a call end keep a note, which a stale copy lacks, and they pass it to every host that they later share a job with. A spare also erases its copies at a good end.
 
-Left: the host that was away, in a job with only hosts that have heard nothing. Their memories are then exactly those of a requeue that has lost the other hosts, which must resume. Only `latest` can tell the two apart, and it does if the run wrote checkpoints.
+A host that was away, in a job with only hosts that had heard nothing, still gave its copy. But its launcher mostly knows that it was away: a job started without it, or it was told to end or gave up while others could go on. It now marks its copies, and [a later launcher passes them over](../descent.md#a-host-that-has-left).
+
+Left: a launcher that was killed, one that was cut off from a run with no spares, and torchrun. Such a host's memory is exactly that of a requeue which has lost the other host, and which must resume. Only `latest` can tell the two apart, and it does if the run wrote checkpoints.
 
 **Test.** `test_tr3_` and the drawn histories in `python/tests/test_snapshot_descent.py`. `test_known_issue_tr3_` there is expected to fail.
 
-**Cost.** A lineage that has changed hosts leaves a few empty files in `memory`, until the host restarts.
+**Cost.** A lineage that has changed hosts leaves a few empty files in `memory`, until the host restarts. A requeue whose only old host had left goes back to `start` with a warning, though the run may not have ended.
