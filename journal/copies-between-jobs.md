@@ -22,6 +22,7 @@ and the next job checks and takes them as it does a dead rank's. The format is u
 Launchers spoke only UDP, so this adds a TCP port with the same number. Pieces hold pickles, and their names are no cryptographic digests, so every frame has an HMAC under the run's key. With no key all launchers are on one machine, and the port is not opened.
 
 A first version read records by mapping them, as ranks do. A new rank may cut such a file short, which would have killed the launcher. That was found by reading.
+It also dropped its guests when the quorum came back. But new hosts can make a quorum before the old job has been ended, and the test then lost the last copies, in one run of two. Now only a word from the ranks that they have all met drops them.
 
 ## What is left
 

@@ -1,5 +1,6 @@
 """Between jobs, launchers make a snapshot's lost copies again. Each host has a memory of its own."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -23,12 +24,23 @@ def pieces(folder, host):
     return {it.name for it in folder.glob(f"{host}/memory/*/*/[0-9a-f]*-*")}
 
 
+def port_for_both():
+    """It is free for TCP too, and below those that the kernel gives out."""
+    while True:
+        address = "127.0.0.1", random.SystemRandom().randrange(10_000, 29_000)
+        with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
+            with contextlib.suppress(OSError):
+                stream.bind(address), datagrams.bind(address)
+                return address[1]
+
+
 @pytest.mark.parametrize("spares", [0, 2])
 def test_kn14_a_snapshot_outlives_a_second_host_before_the_next_job(tmp_path, monkeypatch, spares):
     """With no spare there is no quorum. With some, the next job is slow to come to `train`."""
     monkeypatch.setenv("GRAYWIRE_KEY", KEY.hex()[:31] + "7")
     slow = 'while os.path.exists(f"{folder}/slow"):\n    time.sleep(0.01)\n\ndef build'
     run = Hosts(tmp_path, SCRIPT.replace("def build", slow), "--nnodes=3", f"--spares={spares}")
+    run.command[1] = f"--rdzv-endpoint=127.0.0.1:{port_for_both()}"
     in_step = lambda: {it[0] for it in run.events() if it[2] == "42"}  # noqa: E731
     try:
         (tmp_path / "wait42").touch(), run.boot("ABCDE"[: 3 + spares])
@@ -63,11 +75,9 @@ class Ring:
             (own / record[0]).write_bytes(record[1]), (own / "spent.1").touch()
             for it in at, (at - 1) % size, size:
                 (own / self.names[it]).write_bytes(data[it])
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                self.addresses.append(free.getsockname())
-            self.relays[at] = it = relay.Relay(
-                self.addresses[at], KEY, (machines or "abcdefgh")[at]
-            )
+            self.addresses.append((port := socket.create_server(("127.0.0.1", 0))).getsockname())
+            machine = (machines or "abcdefgh")[at]
+            self.relays[at] = it = relay.Relay(lambda port=port: port, KEY, machine)
             it.guests.roots = frozenset([root])
             it._listen()
             it.guests.is_open = True
@@ -116,9 +126,12 @@ def test_guests_take_the_spent_memory_and_go_once_a_job_keeps_the_copies(tmp_pat
     ring = Ring(tmp_path, 3)
     ring.lose(0), ring.mend()
     assert not list(tmp_path.glob("*/memory/*/*/spent.*"))
-    [it.work(None) for it in ring.relays.values()]
+    # A quorum is back, but the job has not met since. Any removal would be in a thread.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(relay.threading, "Thread", None)
+        [it.rest(0) for it in ring.relays.values()]
     assert ring.copies() == [2] * 3
-    [it.rest() for it in ring.relays.values()]
+    [it.rest(1) for it in ring.relays.values()]
     until(lambda: len(list(tmp_path.glob("*/memory/*/*"))) == 2)
     assert not ring.mend() and ring.copies() == [1, 2, 1]
 

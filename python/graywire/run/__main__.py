@@ -102,7 +102,7 @@ def _drive(options: argparse.Namespace, launcher: Launcher, link: Link) -> Exit:
 
     # With no key, all launchers are on one machine.
     is_spread = options.hosts > 1 and not link.is_confined
-    relay = Relay(link.socket.getsockname(), link.key, runs.machine()) if is_spread else None
+    relay = Relay(link.listen, link.key, runs.machine()) if is_spread else None
 
     def flush() -> None:
         for datagram in peers.outbox:
@@ -137,7 +137,7 @@ def _direct(relay: Relay, launcher: Launcher) -> None:
 
     relay.guests.roots = frozenset(launcher.host.copies.roots)
     if launcher.is_snapshot_kept:
-        relay.rest()
+        relay.rest(launcher.host.meetings)
     else:
         relay.work(Hosts(*map(addresses, names)) if (names := launcher.relays()) else None)
 

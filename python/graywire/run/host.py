@@ -77,6 +77,8 @@ class Host:
         self._kept = kept
         #: The launchers whose hosts shared this one's pieces, in the last job that kept any.
         self.partners: set[str] = set()
+        #: Rises whenever all of a job's ranks have met to fetch or commit a snapshot.
+        self.meetings = 0
         self._take_stock("")
 
     @property
@@ -248,7 +250,7 @@ class Host:
         # The set only grows, so that the plan does not change with each snapshot.
         job.partners.update(job.places[job.place_of(it) % len(job.places)] for it in ranks or ())
         job.partners.discard(self.launcher)
-        job.is_keeping, self.partners = True, job.partners
+        job.is_keeping, self.partners, self.meetings = True, job.partners, self.meetings + 1
         partners = tuple(sorted(job.partners)) if len(job.partners) <= _MOST_PARTNERS else None
         self.note(partners=(self.launcher,) if ranks is None else partners)
 

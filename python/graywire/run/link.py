@@ -58,7 +58,9 @@ class Link:
         self.key = hmac.digest(b"", json.dumps([it or None for it in words]).encode(), "sha256")
         where = _LOOPBACK if host in ("localhost", _LOOPBACK) else ""
         # Calls have a socket of their own, as those to hosts that are off may fill its buffer.
-        self.socket, self._calls = _open(where, port), _open(where, 0)
+        self.socket, self._calls = _open(), _open()
+        self._calls.bind((where, 0))
+        self._stream = _bind(self.socket, where, port)
         own = options.local_addr and socket.gethostbyname(options.local_addr)
         own_addresses = [where] if where else [own or _address_towards(addresses[0]), *_rails()]
         self.contact: Contact = [self.socket.getsockname()[1], *own_addresses]
@@ -79,6 +81,14 @@ class Link:
         """The others then see at once that this launcher has gone. Its exit may take seconds more."""
         self.socket.close()
         self._calls.close()
+        self._stream.close()
+
+    def listen(self) -> socket.socket:
+        """On TCP, at the number of the UDP port. Something else may have the endpoint's."""
+        if not self._stream.getsockname()[1]:
+            self._stream.bind(self.socket.getsockname())
+        self._stream.listen()
+        return self._stream
 
     def refusals(self) -> Iterator[tuple[str, int]]:
         """The addresses whose kernels say that the port is closed, and quote what was sent there."""
@@ -182,17 +192,32 @@ def _address_towards(address: str) -> str:
         return str(probe.getsockname()[0])
 
 
-def _open(address: str, port: int) -> socket.socket:
-    """Takes the endpoint's port if it is free, so that a host which comes back is found again."""
+def _open() -> socket.socket:
     opened = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     opened.setsockopt(socket.SOL_IP, _IP_RECVERR, 1)
     for buffer in socket.SO_RCVBUF, socket.SO_SNDBUF:
         opened.setsockopt(socket.SOL_SOCKET, buffer, 1 << 20)
-    try:
-        opened.bind((address, port))
-    except OSError:
-        opened.bind((address, 0))
     return opened
+
+
+def _bind(datagrams: socket.socket, address: str, port: int) -> socket.socket:
+    """Takes the endpoint's port if it is free, so that a host which comes back is found again.
+
+    Returns a socket for TCP. If the kernel chooses the number, that one is bound to it too.
+    """
+    with contextlib.suppress(OSError):
+        if port:
+            datagrams.bind((address, port))
+            return socket.socket()
+    while True:
+        (stream := socket.socket()).bind((address, 0))
+        try:
+            datagrams.bind(stream.getsockname())
+            return stream
+        except OSError as error:
+            stream.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 def _owners(source: tuple[str, int]) -> set[int]:

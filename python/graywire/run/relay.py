@@ -12,7 +12,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,24 +37,29 @@ class Hosts(NamedTuple):
 
 
 class Relay:
-    def __init__(self, address: Address, key: bytes, machine: str) -> None:
-        self.guests, self._address, self._key, self._machine = Guests(), address, key, machine
+    def __init__(self, listen: Callable[[], socket.socket], key: bytes, machine: str) -> None:
+        self.guests, self._listener, self._key, self._machine = Guests(), listen, key, machine
         self._hosts: Hosts | None = None
-        self._wake, self._is_listening, self._is_resting = threading.Event(), False, False
+        self._has_warned = False
+        self._wake, self._is_listening, self._meetings = threading.Event(), False, 0
         threading.Thread(target=self._give_when_due, daemon=True).start()
 
-    def rest(self) -> None:
-        """A job keeps the copies. The port is opened now, since the others may be first to need it."""
-        if not self._is_resting:
-            self.work(None)
-            self._is_resting = True
+    def rest(self, meetings: int) -> None:
+        """A job keeps the copies, and its ranks have all met so often to see to them.
+
+        Only a new meeting shows that no guest is a last copy. A quorum may be of other hosts.
+        """
+        self.work(None)
+        if meetings != self._meetings:
+            self._meetings = meetings
+            # The others may be first to need the port.
             self._listen()
             # To free gigabytes could take longer than a lease lasts.
             threading.Thread(target=self.guests.drop, daemon=True).start()
 
     def work(self, hosts: Hosts | None) -> None:
         """With no ``hosts``, it gives and takes nothing more, but keeps what it has been given."""
-        self._hosts, self.guests.is_open, self._is_resting = hosts, bool(hosts), False
+        self._hosts, self.guests.is_open = hosts, bool(hosts)
         if hosts:
             self._wake.set()
 
@@ -62,12 +67,12 @@ class Relay:
         if self._is_listening:
             return
         try:
-            (listener := socket.socket()).bind(self._address)
+            listener = self._listener()
         except OSError as error:
-            listener.close()
-            _log.info("between jobs, other hosts will keep the snapshot's lost copies: %s", error)
+            if not self._has_warned:
+                _log.info("this host can take no pieces of snapshots between jobs: %s", error)
+            self._has_warned = True
             return
-        listener.listen()
         self._is_listening = True
         for _ in range(_SERVERS):
             threading.Thread(target=self._serve, args=[listener], daemon=True).start()
@@ -119,7 +124,7 @@ class Relay:
                 del pieces[name]
 
     def _serve(self, listener: socket.socket) -> None:
-        while True:
+        while listener.fileno() >= 0:
             with contextlib.suppress(OSError), listener.accept()[0] as connection:
                 connection.settimeout(SILENCE)
                 self._answer(Channel(connection, self._key, is_caller=False))

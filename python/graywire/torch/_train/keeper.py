@@ -132,6 +132,8 @@ class Keeper:
             self._settle(record, holders)
             return True
         self.folder.keep({*self.record.owners(), self.record.encode()[0]} if self.record else ())
+        # The launcher may be keeping other hosts' pieces in the room that was lacking.
+        _lease.tell("shares", [] if self.is_safe else None)
         return False
 
     def _plan(self, owners: Ranks) -> tuple[Ranks, str]:
