@@ -28,10 +28,10 @@ def port_for_both():
     """It is free for TCP too, and below those that the kernel gives out."""
     while True:
         address = "127.0.0.1", random.SystemRandom().randrange(10_000, 29_000)
-        with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagrams:
-            with contextlib.suppress(OSError):
-                stream.bind(address), datagrams.bind(address)
-                return address[1]
+        stream, datagrams = socket.socket(), socket.socket(type=socket.SOCK_DGRAM)
+        with stream, datagrams, contextlib.suppress(OSError):
+            stream.bind(address), datagrams.bind(address)
+            return address[1]
 
 
 @pytest.mark.parametrize("spares", [0, 2])

@@ -139,7 +139,8 @@ def _direct(relay: Relay, launcher: Launcher) -> None:
     if launcher.is_snapshot_kept:
         relay.rest(launcher.host.meetings)
     else:
-        relay.work(Hosts(*map(addresses, names)) if (names := launcher.relays()) else None)
+        names = launcher.relays()
+        relay.work(Hosts(*map(addresses, names)) if names else None, launcher.host.meetings)
 
 
 def _variables(

@@ -49,17 +49,17 @@ class Relay:
 
         Only a new meeting shows that no guest is a last copy. A quorum may be of other hosts.
         """
-        self.work(None)
-        if meetings != self._meetings:
-            self._meetings = meetings
+        has_met = meetings != self._meetings
+        self.work(None, meetings)
+        if has_met:
             # The others may be first to need the port.
             self._listen()
             # To free gigabytes could take longer than a lease lasts.
             threading.Thread(target=self.guests.drop, daemon=True).start()
 
-    def work(self, hosts: Hosts | None) -> None:
+    def work(self, hosts: Hosts | None, meetings: int) -> None:
         """With no ``hosts``, it gives and takes nothing more, but keeps what it has been given."""
-        self._hosts, self.guests.is_open = hosts, bool(hosts)
+        self._hosts, self.guests.is_open, self._meetings = hosts, bool(hosts), meetings
         if hosts:
             self._wake.set()
 
