@@ -2,7 +2,7 @@
 """What watching costs, and what it finds, where a server's NICs share a limit on packets.
 
     benchmarks/fabric/bottleneck.py
-    benchmarks/fabric/bottleneck.py --watch agents --rates 10000 --rounds 1 --onsets 300
+    benchmarks/fabric/bottleneck.py --watch agents --rates 10000 --rounds 10 --onsets 30 --seconds 1
 
 Each server's cables end at a leaf of its own, whose one uplink sends so many packets a second.
 Each cell starts a fresh job, times its healthy steps, and then has one cable after another lose
@@ -36,8 +36,6 @@ from fabric.waiting import happens
 from fabric.wire import Loss
 
 LIMIT_MS, GIVE_UP_S = 200, 2
-#: A link rests for so long between its faults, so that it is back in service by the next.
-REST_S = 15
 
 
 @dataclass
@@ -62,12 +60,11 @@ def time_steps(args: argparse.Namespace, network: Tunnels, job: Job, cell: Cell)
 
 def time_onsets(args: argparse.Namespace, network: Tunnels, job: Job, cell: Cell) -> None:
     """Also counts the verdicts, since the job began, that no fault explains."""
-    links, faults = list(network.shape.access), list[tuple[str, float, float]]()
-    network.draws.shuffle(links)
-    for index in range(args.onsets):
-        link = links[index % len(links)]
+    faults = list[tuple[str, float, float]]()
+    # A link that was struck again would still be held down.
+    for link in network.draws.sample(network.shape.access, args.onsets):
         way = network.draws.choice(link.ways)
-        time.sleep(REST_S / len(links) * network.draws.uniform(1, 1.5))
+        time.sleep(network.draws.uniform(0.3, 0.5))
         onset, _ = network.wire.set_loss([way], Loss(args.loss))
 
         def times(name: str = link.name, onset: float = onset) -> list[float]:
@@ -141,6 +138,8 @@ def main() -> None:
     add("--loss", type=float, default=0.005)
     add("--seed", type=int, default=0)
     args, is_sound = parser.parse_args(), True
+    if args.onsets > args.servers * args.nics:
+        parser.error("a round strikes each link once at most, so ask for more --rounds")
     print(
         "| Packets a second | Watch | Step, ms | Over `off` | Packets for each MB | Agents' cores |"
         " Verdicts in 200 ms | Median; 99%; worst, ms | False verdicts |\n"
