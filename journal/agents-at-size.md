@@ -39,5 +39,31 @@ That is 65 servers of 8 ranks and 8 NICs, with steps of 2 MB and a deadline of 2
 
 In the second column a server that lost power failed one step, and a good one came 3.8 s after its restart. In the third, all eight links of a sick leaf were named within 200 ms, but the last server left seven of them at one moment, after 780 ms.
 
-- **The agents' verdicts are in time, and the last sender is late for want of a core.** That is an inference from the last two columns. A real machine has one agent and not sixteen, so this rig overcharges them. Their 80,000 frames a second on each server's cables are the cost: the profile is flat, and in the kernel.
+- **The agents' verdicts are in time, and the last sender is late for want of a core.** That is an inference from the last two columns, and from [keeping each server on its own core](#a-core-for-each-server). A real machine has one agent and not sixteen, so this rig overcharges them. Their 80,000 frames a second on each server's cables are the cost: the profile is flat, and in the kernel.
 - **With its defaults, that build made no step.** Its machines sent about 20,000 packets a second, of 150 bytes on average, and their tunnels overflowed.
+
+## A core for each server
+
+Agents run at the highest priority, so the kernel may crowd the ranks onto the cores that have none. Nine other machines ran these jobs once each, in this order. The build is `801dd0d3`, and no element was wrong.
+
+| 32 onsets | Detection off, and the agents pinned | Nothing pinned | **Agents and ranks pinned** | Defaults, and the agents pinned | Hosts alone, not pinned |
+|---|--:|--:|--:|--:|--:|
+| A step among the faults | 5.7 s | 4.4 s | 0.93 s | None ended | 2.4 s |
+| Within 200 ms: the agent's verdict | 31 | 32 | 32 | 32 | |
+| A rank's verdict | 25 | 27 | 31 | 18 | 2 |
+| 90% of the servers had left | 5 | 2 | 27 | 0 | 0 |
+| **All senders had left** | **0** | **1** | **14** | **0** | **0** |
+| All had left within 2 s | 30 | 29 | 32 | 0 | 17 |
+| Gray links, at the median: all senders | 814 ms | 933 ms | 231 ms | Never | 2,297 ms |
+| Verdicts on healthy links | 0 | 0 | 0 | 0 | One, 180 ms after its fault |
+| A server's packets for each MB | 2,583 | 2,057 | 731 | 14,475 | 5,436 |
+| Of which hosts' probes | 0 | 0 | 0 | 53% | 82% |
+| The most that a machine had stolen | 46% | 33% | 8% | 59% | 35% |
+| Echoes: the median; the slowest 1% | 6; 403 ms | 6; 113 ms | 7; 121 ms | 10; 1,324 ms | 35; 371 ms |
+
+To pin only the agents gained nothing, and was taken out again. `PIN=on` is the third column. Its machines also had less stolen, so one run does not show how much of its gain is the pinning's.
+With the defaults, 85% of the first packets were still the hosts' probes, and a job that was to be idle failed its only step. So no idle second was measured at this size.
+
+**A server sent to 284 to 351 of the job's 520 NICs** during a storm, at the median. The rig's tables of neighbours are static. A real one holds 1,024 by default, so one subnet of 4,096 NICs [should have a larger one](../docs/networking.md#large-subnets). No job has been run with a full table.
+
+The two sets of machines took 14 core-hours.

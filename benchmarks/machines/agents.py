@@ -6,6 +6,7 @@ import socket
 import tempfile
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +17,11 @@ PATIENCE_S = 60
 
 
 class Agents:
-    def __init__(self, machine: Machine, key: str, options: list[str]):
+    def __init__(self, machine: Machine, key: str, options: list[str], prefix: Sequence[str] = ()):
         self.exchange, self.first_link = machine.exchange, machine.index * len(NICS)
         self.folder = tempfile.TemporaryDirectory()
         (key_file := Path(self.folder.name, "key")).write_text(key)
-        agent = ["nice", "-n", "-20", machine.program("graywire"), "agent", *options]
+        agent = [*prefix, "nice", "-n", "-20", machine.program("graywire"), "agent", *options]
         agent += ["--key-file", str(key_file), "--state"]
         ports = [f"p{rail}" for rail in range(len(NICS))]
         commands = (

@@ -24,6 +24,9 @@ With `AGENTS=on` an agent runs at each end of each server's cables, and with `AG
 where the faults fall. Only a link that is to be struck then carries its frames one by one.
 It needs Linux 6.6. `power` cuts all of a server's cables, and leaves its agent running.
 
+With `PIN=on` under `spread`, a server's ranks and agents keep to one core of their machine. Use it with
+agents: beside ones that roam, steps took five times as long (journal/agents-at-size.md).
+
 With `WATCHERS=N` the events fall on servers 1 to N, and only those have agents. In a build with
 `sample.patch` the others' hosts merely answer. It is for machines that cannot carry all the probes.
 """
@@ -96,6 +99,10 @@ class Job:
             it.split("=") for it in settings
         )
         watchers, agents = int(variables.pop("WATCHERS", 0)), variables.pop("AGENTS", None)
+        pin, cores = [], sorted(os.sched_getaffinity(0))
+        if variables.pop("PIN", None) == "on":
+            pin = ["taskset", "-c", str(cores[machine.args.seat % len(cores)])]
+        self.command = [*pin, *self.command]
         variables = {f"GRAYWIRE_{name}": it for name, it in variables.items()}
         machine.begin_job(WORLD_SIZE=str(machine.size * self.ranks_each), **variables)
         self.store_port = machine.port + 1
@@ -105,7 +112,8 @@ class Job:
         if watchers and machine.index not in self.victims:
             machine.variables["ONLY_ANSWERS"] = "1"
         elif agents:
-            self.agents = Agents(machine, key, [] if agents == "on" else ["--probe-rate", agents])
+            options = [] if agents == "on" else ["--probe-rate", agents]
+            self.agents = Agents(machine, key, options, pin)
         self.ranks: list[Rank] = []
         self.ended: list[Rank] = []
         self.ledger = verdicts.Ledger()
@@ -339,6 +347,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--keep", type=Path, help="a folder for the events, and some logs")
+    parser.add_argument("--seat", type=int, default=0, help="its place among its machine's servers")
     parser.add_argument("--wire", metavar="NAME@FILE", help="a shared tunnel, and its net/dev")
     parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
     parser.add_argument("--python", default="python3", help="one that has PyTorch and Graywire")
