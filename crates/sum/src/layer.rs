@@ -51,7 +51,8 @@ fn choose_lengths(isa: Isa, packing: Packing, needed: &Bytes, elements: usize) -
         count -= 1;
     }
     let nibbles = classes[..count].iter().map(|&(length, words)| usize::from(length) * words).sum();
-    (std::array::from_fn(|code| classes[code.min(count - 1)].0), nibbles)
+    let of = |code: usize| classes[code.min(count - 1)].0;
+    ([of(0), of(1), of(2), of(3)], nibbles)
 }
 
 /// The length of each of the first `elements` words, and zero for the others.
@@ -96,9 +97,8 @@ pub fn encode<W: Word>(
         }
     }
     let [base_low, base_high] = window.base.to_le_bytes();
-    let names = table.map(|length| length.min(15));
-    let header =
-        [window.bits, base_low, base_high, names[0] | names[1] << 4, names[2] | names[3] << 4];
+    let names = |at: usize| table[at].min(15) | table[at + 1].min(15) << 4;
+    let header = [window.bits, base_low, base_high, names(0), names(2)];
     out[..HEADER_BYTES].copy_from_slice(&header);
     out[HEADER_BYTES..][..BLOCK / 4].copy_from_slice(&codes);
     let lengths = lengths_of(isa, &codes, table, elements);
@@ -148,8 +148,8 @@ pub fn decode<W: Word>(
     };
     let &[bits, base_low, base_high, short, long, ref rest @ ..] = bytes;
     let window = ExponentRange { base: u16::from_le_bytes([base_low, base_high]), bits };
-    let table = [short & 15, short >> 4, long & 15, long >> 4]
-        .map(|name| if name > LONGEST_SHORT_NIBBLES { WORD_NIBBLES } else { name });
+    let length = |name| if name > LONGEST_SHORT_NIBBLES { WORD_NIBBLES } else { name };
+    let table = [length(short & 15), length(short >> 4), length(long & 15), length(long >> 4)];
     let fits_short = || window.is_short() && table.iter().all(|&it| it <= WORD_NIBBLES / 2);
     if bits > 11 || W::IS_SHORT && !fits_short() {
         return Err(Malformed);

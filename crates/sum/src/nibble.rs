@@ -20,7 +20,9 @@ pub fn needed<W: Word>(isa: Isa, packing: Packing, words: &[W; BLOCK]) -> Bytes 
 /// How many bytes the first nibbles of the words of odd length take.
 #[inline(always)]
 fn pairs_bytes(isa: Isa, lengths: &Bytes) -> usize {
-    (BLOCK - kernel::count_within(isa, &lengths.map(|length| length & 1), 0)).div_ceil(2)
+    let mut are_odd = *lengths;
+    are_odd.iter_mut().for_each(|it| *it &= 1);
+    (BLOCK - kernel::count_within(isa, &are_odd, 0)).div_ceil(2)
 }
 
 /// Moves the first nibble of each word of odd length to `out`, and returns how many bytes they take.

@@ -144,13 +144,9 @@ pub fn add_while_exact(_: &mut Layer, _: &Layer) -> usize {
 #[inline(always)]
 pub fn significant_bits<W: Word>(words: &[W; BLOCK]) -> Bytes {
     let mut counts = [0; BLOCK];
-    let halves = bytemuck::cast_slice::<W, i32>(words).chunks_exact(W::BITS / 32);
-    for (count, halves) in counts.iter_mut().zip(halves) {
-        let (lower, upper) = match *halves {
-            [lower, upper] if cfg!(target_endian = "little") => (lower, upper),
-            [upper, lower] => (lower, upper),
-            _ => (0, halves[0]),
-        };
+    for (count, &word) in counts.iter_mut().zip(words) {
+        let word = word.into() << (64 - W::BITS);
+        let (lower, upper) = (word as i32, (word >> 32) as i32);
         let (half, end) = if lower == 0 { (upper, 32) } else { (lower, 64) };
         let exponent = ((half & half.wrapping_neg()) as f32).to_bits() >> 23 & 0xff;
         *count = if half == 0 { 0 } else { end + 127 - exponent } as u8;
@@ -212,7 +208,7 @@ pub fn spread<W: Word>(
 pub fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes {
     let (mut gathered, mut count) = ([0; BLOCK], 0u8);
     for (value, length) in values.iter().zip(lengths) {
-        gathered[usize::from(count)] = value * (length & 1);
+        gathered[usize::from(count)] = value & (length & 1).wrapping_neg();
         count = count.wrapping_add(length & 1);
     }
     gathered
@@ -222,7 +218,7 @@ pub fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes {
 pub fn scatter_odd(gathered: &Bytes, lengths: &Bytes) -> Bytes {
     let (mut values, mut count) = ([0; BLOCK], 0u8);
     for (value, length) in values.iter_mut().zip(lengths) {
-        *value = gathered[usize::from(count)] * (length & 1);
+        *value = gathered[usize::from(count)] & (length & 1).wrapping_neg();
         count = count.wrapping_add(length & 1);
     }
     values

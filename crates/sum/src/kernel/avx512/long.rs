@@ -87,7 +87,10 @@ fn try_short<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> u8 {
         let bounds =
             Bounds::<{ TILE / 16 }>::of::<T>(Operands { inputs, layers: &[] }, index * TILE);
         inexact |= u8::from(!bounds.are_equal()) << index;
-        *tile = cast::<_, [__m256; TILE / 8]>(bounds.up).map(|half| _mm512_cvtps_pd(half));
+        let halves: [__m256; TILE / 8] = cast(bounds.up);
+        for at in 0..TILE / 8 {
+            tile[at] = _mm512_cvtps_pd(halves[at]);
+        }
     }
     inexact
 }
