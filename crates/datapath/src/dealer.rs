@@ -321,7 +321,8 @@ impl Dealer {
             && buffers.lengths()[0].checked_sub(start).is_some_and(|rest| bytes <= rest)
             && let Some(slice) = reading.input_at(start..start + bytes, &mut vec![0; bytes])
         {
-            let label = Label { number, signature, tag, partial: false, staged: false };
+            let label =
+                Label { number, signature, tag, partial: false, staged: false, compressed: false };
             let piece = fill(self.resources.heap.allocate(bytes), slice);
             context.send_piece(to, label, piece, Class::Bulk);
         }

@@ -20,6 +20,7 @@
 
 mod buffers;
 mod carried;
+mod compressor;
 pub mod compute;
 mod config;
 mod counters;

@@ -10,6 +10,7 @@ use graywire_topology::{EndpointId, NicId};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
+use crate::compressor::Compressor;
 use crate::compute::Processor;
 use crate::config::{CarrierKind, Config, Detection, Uplinks};
 use crate::counters::NicCounters;
@@ -22,6 +23,8 @@ use crate::strain::Strain;
 /// Most of the work of a rank that shares its server is for neighbours. Its turns are so many times
 /// as long, or each would pay the sockets' system calls for a single piece.
 const SHARED_TURN_FACTOR: usize = 4;
+/// The longest nap of a rank whose links have the usual queue target.
+const USUAL_NAP: Duration = Duration::from_millis(1);
 
 /// How much may be done in one turn.
 pub struct Budget {
@@ -31,6 +34,10 @@ pub struct Budget {
     pub network_bytes: usize,
     /// Whether partial sums should spare the processor or the links.
     pub packing: Packing,
+    /// Whether the links are so slow that plain pieces are worth compressing.
+    pub has_slow_links: bool,
+    /// Whether hosts also stall, so that queues are kept long and ranks take long naps.
+    pub naps_long: bool,
     /// Whether processors are the limit, so that the local peers must never lack input.
     pub has_fast_links: bool,
     /// Whether this server has lost a link, and those that are left are full.
@@ -156,8 +163,9 @@ impl Links {
         let mut all = self.multipath.carriers_mut().iter_mut().map(|it| it.frames_mut().digests());
         let digests = all.next().cloned();
         digests.iter().for_each(|first| all.by_ref().for_each(|it| *it = first.clone()));
+        let compressor = Compressor(Arc::clone(&heap));
         let compute = Box::new(Processor::new(heap, neighbours).preparing(digests));
-        Output { compute, ..Output::default() }
+        Output { compute, compressor, ..Output::default() }
     }
 
     /// How much a communicator may do in this turn. `are_fast` says whether the links have proved so.
@@ -172,10 +180,15 @@ impl Links {
         let sizes = config.network.sizes();
         let undelivered_bytes = self.multipath.undelivered_bytes(group.0);
         let has_fast_links = are_fast || !config.network.has_wires;
+        let has_slow_links =
+            sizes.processor_bound && self.strain.is_lasting() && self.strain.is_slow();
         let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
         Budget {
             has_fast_links,
+            has_slow_links,
+            naps_long: has_slow_links
+                && self.multipath.carriers().iter().any(|it| it.batch_interval() > USUAL_NAP),
             misses_link: self.strain.is_lasting()
                 && self.nics.iter().any(|&nic| !health.is_in_service(nic)),
             work_bytes: factor * sizes.turn_bytes,
@@ -233,6 +246,7 @@ impl Links {
         for outgoing in output.messages.drain(..) {
             self.multipath.send(now, outgoing.class, outgoing.message);
         }
+        self.strain.handle_turn(now, self.multipath.exceeds(0));
     }
 
     /// Drops what has been sent in a communicator's epochs before `epoch`, unless it `outlasts` them.

@@ -16,10 +16,11 @@ const CREDIT: u8 = 0;
 const OFFER: u8 = 14;
 const MISSES_LINK: u8 = 0x4f;
 const UNREADABLE: u8 = 0x49;
-/// The two flags below are added to it.
+/// The three flags below are added to it.
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
+const COMPRESSED: u8 = 4;
 
 /// The code of a message's kind, and three numbers whose meanings depend on that.
 pub type Words = (u8, u32, u64, u64);
@@ -139,6 +140,8 @@ pub struct Label {
     pub partial: bool,
     /// The sender wants credit back for it.
     pub staged: bool,
+    /// The body must be [expanded](graywire_sum::expand) to give the piece.
+    pub compressed: bool,
 }
 
 impl DataKind {
@@ -146,7 +149,9 @@ impl DataKind {
     pub fn pack(self) -> Words {
         match self {
             Self::Piece(label) => {
-                let flags = (u8::from(label.partial) * PARTIAL) | (u8::from(label.staged) * STAGED);
+                let flags = (u8::from(label.partial) * PARTIAL)
+                    | (u8::from(label.staged) * STAGED)
+                    | (u8::from(label.compressed) * COMPRESSED);
                 (PIECE | flags, label.tag, label.number, label.signature)
             }
             Self::Credit(bytes) => (CREDIT, 0, bytes, 0),
@@ -159,12 +164,13 @@ impl DataKind {
     /// `None` if the message is not the data path's.
     pub fn unpack((code, small, first, second): Words) -> Option<Self> {
         Some(match code {
-            _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
+            _ if code & !(PARTIAL | STAGED | COMPRESSED) == PIECE => Self::Piece(Label {
                 number: first,
                 signature: second,
                 tag: small,
                 partial: code & PARTIAL != 0,
                 staged: code & STAGED != 0,
+                compressed: code & COMPRESSED != 0,
             }),
             CREDIT => Self::Credit(first),
             MISSES_LINK => Self::MissesLink { number: first },

@@ -7,6 +7,7 @@ use graywire_multipath::Class;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
+use crate::compressor::Compressor;
 use crate::compute::Compute;
 use crate::garbage::Garbage;
 use crate::members::Members;
@@ -20,6 +21,7 @@ pub struct Output {
     pub messages: VecDeque<Outgoing>,
     /// What takes the sums and copies.
     pub compute: Box<dyn Compute>,
+    pub(crate) compressor: Compressor,
     /// What is left to free.
     pub garbage: Garbage,
     /// How many messages were duplicates, or of an epoch that had ended.

@@ -4,13 +4,22 @@
 //! So one sighting of a queue is no reason to pack sums, to nap or to re-plan. See
 //! `journal/passes-and-waits.md`.
 
+use std::time::Duration;
+
+use graywire_wire::Time;
+
 /// How many of the latest bytes count. A thread sends about so many for one bucket of 25 MiB.
 const MEMORY_BYTES: usize = 2 << 20;
+/// Links that take so long for them, at 2 Gbit/s, leave a thread ample time to compress.
+const SLOW_TIME: Duration = Duration::from_millis(8);
 
-/// An exponentially weighted average, by bytes, of how much is sent into a standing queue.
+/// Exponentially weighted averages, by bytes, of how much is sent into a standing queue, and of how long it takes.
 #[derive(Default)]
 pub(crate) struct Strain {
     queued_bytes: usize,
+    /// For how long something has been on its way, and when that was last so.
+    loaded_time: Duration,
+    loaded_at: Option<Time>,
 }
 
 impl Strain {
@@ -18,6 +27,18 @@ impl Strain {
         let bytes = bytes.min(MEMORY_BYTES);
         self.queued_bytes -= self.queued_bytes * bytes / MEMORY_BYTES;
         self.queued_bytes += if has_queue { bytes } else { 0 };
+        self.loaded_time -= self.loaded_time * bytes as u32 / MEMORY_BYTES as u32;
+    }
+
+    /// Learns whether a turn has ended with something on its way. One long wait is soon forgotten.
+    pub fn handle_turn(&mut self, now: Time, is_loaded: bool) {
+        if let Some(then) = std::mem::replace(&mut self.loaded_at, is_loaded.then_some(now)) {
+            self.loaded_time = (self.loaded_time + (now - then)).min(2 * SLOW_TIME);
+        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.loaded_time > SLOW_TIME
     }
 
     pub fn is_lasting(&self) -> bool {

@@ -32,9 +32,11 @@
 //! | `round`, `estimate`, `wide` | Rounding once: the quick ways, and the sure one |
 //! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
 //! | `finite` | Looking for a NaN or an infinity |
+//! | `compress`, `rice` | Plain floats in fewer bits, for slow links |
 //! | `stream` | Copying elements into the cache, or past it |
 
 mod block;
+mod compress;
 mod cpu;
 mod doubts;
 mod element;
@@ -48,6 +50,7 @@ mod mean;
 mod native;
 mod nibble;
 mod reduction;
+mod rice;
 mod round;
 mod short;
 mod stream;
@@ -56,6 +59,7 @@ mod unpacked;
 mod wide;
 mod writer;
 
+pub use compress::{compress, expand, expanded_bytes};
 pub use cpu::{Isa, with_default_floats};
 pub use finite::are_finite;
 pub use reduction::Reduction;

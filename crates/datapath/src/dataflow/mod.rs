@@ -31,9 +31,9 @@ use crate::output::Context;
 
 /// What a piece that is only passed on or kept costs of a turn's budget.
 const HANDLING_BYTES: usize = 256;
-/// How much further a rank stages on fast links, so that no peer runs dry while the rank sends,
-/// receives or waits for a core.
-const FAST_STAGING_FACTOR: usize = 4;
+/// How much further a rank stages on fast links, or where hosts stall, so that no peer runs dry while the
+/// rank sends, receives, naps or waits for a core.
+const DEEP_STAGING_FACTOR: usize = 4;
 
 /// What has become of a share of a call.
 pub enum ShareProgress {
@@ -46,6 +46,8 @@ pub enum ShareProgress {
 pub(crate) struct Dataflow {
     staging_bytes: usize,
     processor_bound: bool,
+    /// As the latest turn's budget said. A job may end between turns.
+    compresses: bool,
     /// In the order of their numbers.
     runs: VecDeque<(u64, Box<Run>)>,
     /// The numbers below this have had their runs, or have none here.
@@ -68,6 +70,7 @@ impl Dataflow {
         Self {
             staging_bytes: network.sizes().staging_bytes,
             processor_bound: network.sizes().processor_bound,
+            compresses: false,
             runs: VecDeque::new(),
             planned: 1,
             early: BTreeMap::new(),
@@ -170,10 +173,14 @@ impl Dataflow {
         let arrival = match self.index_of(number).map(|index| &mut self.runs[index].1) {
             Some(run) if run.terms.signature == signature => {
                 let arrival = match kind {
-                    DataKind::Piece(Label { tag, partial, staged, .. }) => {
-                        let product = Product { bytes: body, partial };
-                        let staged_by = staged.then_some(from);
-                        run.accept(from, tag, Piece { product, staged_by, origin: from })
+                    DataKind::Piece(Label { tag, partial, staged, compressed, .. }) => {
+                        let compressor = &context.output.compressor;
+                        let bytes = if compressed { compressor.expand(&body) } else { Ok(body) };
+                        bytes.map_or(Arrival::Foreign, |bytes| {
+                            let product = Product { bytes, partial };
+                            let staged_by = staged.then_some(from);
+                            run.accept(from, tag, Piece { product, staged_by, origin: from })
+                        })
                     }
                     _ => run.accept_offer(from, context.members.rank_of(from), &body),
                 };
@@ -205,6 +212,8 @@ impl Dataflow {
                 work_bytes: 0,
                 network_bytes: 0,
                 packing: Packing::Quick,
+                has_slow_links: false,
+                naps_long: false,
                 has_fast_links: false,
                 misses_link: false,
             };
@@ -222,6 +231,7 @@ impl Dataflow {
     pub fn work(&mut self, budget: &mut Budget, context: &mut Context<'_>) {
         // Reducing what has arrived frees memory and feeding keeps the link busy; staging can wait.
         const PRIORITY: [FlowClass; 3] = [FlowClass::Free, FlowClass::Feed, FlowClass::Stage];
+        self.compresses = budget.has_slow_links;
         self.take_early(budget, context);
         while budget.work_bytes > 0 {
             self.deferred.send_excess(&mut budget.network_bytes, context);
@@ -252,8 +262,10 @@ impl Dataflow {
                 early.remove();
                 continue;
             };
-            let is_read = matches!(kind, DataKind::Offer { .. })
-                || self.get(number).is_some_and(|it| it.results.is_copied());
+            let is_read = matches!(
+                kind,
+                DataKind::Offer { .. } | DataKind::Piece(Label { compressed: true, .. })
+            ) || self.get(number).is_some_and(|it| it.results.is_copied());
             let touched_bytes = if is_read { body.len() } else { HANDLING_BYTES };
             budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
             self.handle(from, kind, body, context);
@@ -265,7 +277,8 @@ impl Dataflow {
         let index = self.index_of(self.runnable.first(pace)?)?;
         let run = &self.runs[index].1;
         let (task, has_inputs) = run.peek(pace)?;
-        let depth = if budget.has_fast_links { FAST_STAGING_FACTOR } else { 1 };
+        let is_deep = budget.has_fast_links || budget.naps_long;
+        let depth = if is_deep { DEEP_STAGING_FACTOR } else { 1 };
         let has_credit =
             |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < depth * self.staging_bytes);
         let allowed = match pace {
@@ -360,19 +373,30 @@ impl Dataflow {
         };
         budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
         let (tag, signature, is_small) = (task.tag, run.terms.signature, run.terms.is_small);
-        let label = Label { number, signature, tag, partial: product.partial, staged };
+        let label =
+            Label { number, signature, tag, partial: product.partial, staged, compressed: false };
         let class = if is_small { Class::Small } else { self.deferred.class() };
+        let dtype = run.terms.reduction.dtype;
+        let compressed = (self.compresses
+            && length == task.elements * dtype.bytes()
+            && task.to.iter().any(|&to| !context.members.is_local(to)))
+        .then(|| context.output.compressor.compress(dtype, &product.bytes))
+        .flatten();
         for &to in task.to.iter().filter(|&&to| to != me) {
-            if !staged && !context.members.is_local(to) {
-                context.output.has_fed_long_call |= run.terms.is_long;
-                context.output.fed_bytes += if run.terms.is_long { length } else { 0 };
-                if task.pace == FlowClass::Free && !product.partial && !is_small {
-                    self.deferred.push(to, label, product.bytes.clone(), context.members);
-                    continue;
-                }
-                budget.network_bytes = budget.network_bytes.saturating_sub(length);
+            if staged || context.members.is_local(to) {
+                context.send_piece(to, label, product.bytes.clone(), class);
+                continue;
             }
-            context.send_piece(to, label, product.bytes.clone(), class);
+            let label = Label { compressed: compressed.is_some(), ..label };
+            let body = compressed.as_ref().unwrap_or(&product.bytes).clone();
+            context.output.has_fed_long_call |= run.terms.is_long;
+            context.output.fed_bytes += if run.terms.is_long { body.len() } else { 0 };
+            if task.pace == FlowClass::Free && !product.partial && !is_small {
+                self.deferred.push(to, label, body, context.members);
+            } else {
+                budget.network_bytes = budget.network_bytes.saturating_sub(body.len());
+                context.send_piece(to, label, body, class);
+            }
         }
         if task.to.contains(&me) {
             run.accept(me, tag, Piece { product, staged_by: None, origin });
