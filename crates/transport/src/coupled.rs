@@ -130,9 +130,10 @@ impl CoupledWindow {
         }
     }
 
-    pub fn handle_sent(&mut self, now: Time, bytes: usize) {
+    /// Learns that a flow has sent so many `bytes`, and whether it `has_more`.
+    pub fn handle_sent(&mut self, now: Time, bytes: usize, has_more: bool) {
         self.pace.resume();
-        self.pace.charge(now, bytes);
+        self.pace.charge(now, bytes, has_more);
         self.was_limited |= 2 * (self.awaited_bytes.sum() + bytes) > self.whole_bytes();
     }
 
@@ -145,6 +146,9 @@ impl CoupledWindow {
         feedback: Feedback,
         period: Duration,
     ) -> bool {
+        if feedback.lost > 0 {
+            self.pace.handle_loss();
+        }
         if config.oversubscribed.is_some() {
             return false;
         }

@@ -12,6 +12,7 @@ use graywire_wire::{FrameKind, Rank, Time};
 
 use crate::ack::span_segments;
 use crate::context::FlowContext;
+use crate::coupled::CoupledWindow;
 use crate::flight::Scoreboard;
 use crate::mtu::MAX_PROBES;
 use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
@@ -288,10 +289,7 @@ impl Sender {
             self.progress.flight.transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
         self.interleaved = config.interleaved_messages(context.has_fast_link());
-        self.window.pace.charge(now, weight_bytes(config, cut));
-        if self.is_coupled {
-            context.coupled.handle_sent(now, weight_bytes(config, cut));
-        }
+        self.charge(now, &mut context.coupled, weight_bytes(config, cut));
         let ask = self.should_ask(config, window_bytes, cut, reason);
         let StreamState { stream, origin, flight, receiver, unanswered_probes, .. } =
             &self.progress;
@@ -339,6 +337,15 @@ impl Sender {
             payload: segment.leaves_hole().then(|| self.outbox.share(cut)),
             cargo: None,
         })
+    }
+
+    /// Tells the pacers of what has been sent.
+    fn charge(&mut self, now: Time, coupled: &mut CoupledWindow, bytes: usize) {
+        let has_more = self.backlog_bytes() > 0;
+        self.window.pace.charge(now, bytes, has_more);
+        if self.is_coupled {
+            coupled.handle_sent(now, bytes, has_more);
+        }
     }
 
     /// A padded frame, if the search for the path's MTU wants one. The next acknowledgement tells its fate.

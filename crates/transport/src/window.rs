@@ -170,6 +170,9 @@ impl CongestionWindow {
         target: Duration,
     ) -> Option<Feedback> {
         let sent = news.echoed?;
+        if news.lost > 0 {
+            self.pace.handle_loss();
+        }
         let feedback = Feedback {
             sent,
             queueing: self.base_rtt.sample(now, now - sent, news.departed, ack.arrived),

@@ -90,10 +90,7 @@ impl Sender {
         };
         (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
         self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
-        self.window.pace.charge(now, weight_bytes);
-        if self.is_coupled {
-            context.coupled.handle_sent(now, weight_bytes);
-        }
+        self.charge(now, &mut context.coupled, weight_bytes);
         context.counters.frames_sent += frames;
         context.counters.bytes_sent += body.len() as u64;
         let path = if config.repath { self.path.choose(now, 0, &context.firewall) } else { 0 };
