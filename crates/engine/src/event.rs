@@ -33,6 +33,9 @@ pub enum Event {
         #[serde(rename = "weak")]
         degraded: Vec<DegradedServer>,
     },
+    /// Collectives from `seq` on leave these servers no sums but their own, since their processors
+    /// hold the others back. No link is avoided.
+    Spared { group: GroupId, seq: u64, servers: Vec<u32> },
     /// A new verdict, `firsthand` if this rank's own detector or leaf gave it.
     Verdict { verdict: Verdict, firsthand: bool },
     /// This rank sends nothing more over the link.

@@ -51,6 +51,8 @@ pub(crate) enum MessageKind {
         has_holdup: bool,
     },
     Replan(ReplanPhase),
+    /// For member 0: what calls cost the sender's processor.
+    Workload(Workload),
     /// The body says what keeps that rank's caller away, in place of any earlier version.
     Excuse {
         rank: Rank,
@@ -92,6 +94,14 @@ pub(crate) struct Hurry {
     pub left: Duration,
 }
 
+/// What one member of each server reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Workload {
+    /// How many nanoseconds of its turns a megabyte has lately taken.
+    pub cost: u64,
+    pub is_busy: bool,
+}
+
 /// The three messages of a re-plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReplanPhase {
@@ -99,7 +109,7 @@ pub(crate) enum ReplanPhase {
     Hold { version: u32 },
     /// The sender's subtree is waiting for that version, and has started only numbers below `next`.
     Holding { version: u32, next: u64 },
-    /// The body lists the degraded servers, for numbers from `first` on.
+    /// The body lists the degraded servers and the busy ones, for numbers from `first` on.
     Adopt { version: u32, first: u64, uses_reserve: bool },
 }
 
@@ -218,6 +228,7 @@ impl MessageKind {
             Self::Replan(ReplanPhase::Adopt { version, first, uses_reserve }) => {
                 (7, version, first, uses_reserve.into())
             }
+            Self::Workload(Workload { cost, is_busy }) => (0x6e, is_busy.into(), cost, 0),
             Self::Stream(message) => message.pack(),
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
@@ -254,6 +265,7 @@ impl MessageKind {
                 first,
                 uses_reserve: second != 0,
             }),
+            0x6e => Self::Workload(Workload { cost: first, is_busy: small != 0 }),
             11 => Self::CommitMessage(CommitMessage::Propose(first, Instance::new(second))),
             12 => Self::Entry(
                 *[Purpose::Ask, Purpose::Tell, Purpose::Nominate, Purpose::Propose]

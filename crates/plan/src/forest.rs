@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::axis::Axis;
 use crate::balance::{Bound, Weights, pattern, weigh};
 use crate::channels::Channels;
+use crate::grouping::Groups;
 use crate::ownership::Ownership;
 use crate::real::Real;
 use crate::regions::Regions;
@@ -40,22 +41,22 @@ pub(crate) struct Forest {
 impl Forest {
     /// `permille` is indexed by server, and `width` is a partial sum's size over a result's.
     pub fn new(
-        groups: Vec<Vec<u32>>,
+        Groups { members: groups, owners: mut seatings }: Groups,
         permille: &[u16],
         width: Real,
         bound: Bound,
         channels: &Channels,
     ) -> Self {
         // The most degraded are seated first, so that all groups want their cuts in the same few cells.
-        let mut seatings = groups.clone();
         let mut seats = vec![(0, 0); permille.len()];
         for (group, seating) in seatings.iter_mut().enumerate() {
             seating.sort_by_key(|&server| permille[server as usize]);
-            for (place, &server) in seating.iter().enumerate() {
+            let others = groups[group].iter().filter(|it| !seating.contains(it));
+            for (place, &server) in seating.iter().chain(others).enumerate() {
                 seats[server as usize] = (group, place);
             }
         }
-        let are_small = groups.iter().all(|group| channels.is_small_group(group.len()));
+        let are_small = seatings.iter().all(|group| channels.is_small_group(group.len()));
         let best = permille.iter().copied().max().unwrap_or(0);
         let usable = |it: u16| match it < best && bound == Bound::Latency && !are_small {
             true => it - it / SHORT_CALL_MARGIN,
@@ -102,7 +103,7 @@ impl Forest {
         let owners: Vec<_> = owners.collect();
         let roots =
             Ownership::handing_over(&Vec::from_iter(0..groups.len() as u32), &weights.roots);
-        let largest = groups.iter().map(Vec::len).max().unwrap_or(1);
+        let largest = seatings.iter().map(Vec::len).max().unwrap_or(1);
         let grid = Grid {
             owners: Axis::of(largest, owners.iter()),
             variants: Axis::of(groups.len(), [&roots].into_iter()),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use crate::balance::Bound;
 use crate::channels::Channels;
 use crate::forest::Forest;
+use crate::grouping::Groups;
 use crate::real::Real;
 use crate::shares::Partition;
 use crate::tree::{Grid, Node, Pick, Trees};
@@ -23,7 +24,8 @@ pub(crate) struct OrderedFlat {
 impl OrderedFlat {
     /// As [`Forest::new`].
     pub fn new(groups: Vec<Vec<u32>>, permille: &[u16], width: Real, channels: &Channels) -> Self {
-        let flat = Forest::new(vec![groups.concat()], permille, width, Bound::Bytes, channels);
+        let all = Groups::new(vec![groups.concat()], &[]);
+        let flat = Forest::new(all, permille, width, Bound::Bytes, channels);
         Self::over(&Arc::new(flat), &groups.into())
     }
 

@@ -64,7 +64,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 15_879_724_308_294_941_444;
+const DIGEST: u64 = 3_204_970_430_498_501_759;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {

@@ -7,7 +7,7 @@
 //! | [`executor`] | The open collectives, which the data path plans and runs |
 //! | [`carried`] | The smallest of them, which need no plan |
 //! | [`shares`] | Giving shares of it to workers, and taking what they have done |
-//! | [`replan`] | Which plan a collective runs |
+//! | [`replan`], [`workloads`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
 //! | [`diagnosis`], [`passing_on`], [`causes`] | Whose fault that was, here or elsewhere, and which calls it failed |
@@ -40,6 +40,7 @@ mod shares;
 mod spec;
 mod termination;
 mod timing;
+mod workloads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -231,6 +232,7 @@ impl Group {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, message.body, next, tree, context);
             }
+            MessageKind::Workload(workload) => replan.handle_workload(from, workload, context),
             MessageKind::Ask { number, signature, overdue } => {
                 context.effects.overdue = overdue.or(context.effects.overdue);
                 let Message { kind, ref body, .. } = message;
@@ -400,8 +402,13 @@ impl Group {
             && !self.participant.has_quit()
             && let Some(news) = replan.move_to(executor.next_unplanned())
         {
-            if let Some(degraded) = news {
-                let seq = *first_seq + executor.next_unplanned() - 1;
+            let seq = *first_seq + executor.next_unplanned() - 1;
+            if let Some(busy) = news.busy {
+                let servers = busy.into_iter().filter_map(|it| self.membership.job_server(it));
+                let (group, servers) = (self.membership.id, servers.collect());
+                context.effects.report(Event::Spared { group, seq, servers });
+            }
+            if let Some(degraded) = news.degraded {
                 let renumbered = |it: DegradedServer| {
                     Some(DegradedServer { server: self.membership.job_server(it.server)?, ..it })
                 };
@@ -469,6 +476,8 @@ impl Group {
                 let (group, place) = (self.membership.id, call.place);
                 effects.report(Event::NotFinite { group, place, senders });
             }
+            let (membership, epoch) = (&self.membership, self.epoch.number);
+            self.epoch.replan.count_call(&call, &mut SendContext { membership, epoch, effects });
             self.copy_out.push(self.epoch.seq(number), call, effects);
         }
         if was_carried {

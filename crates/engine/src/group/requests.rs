@@ -165,6 +165,7 @@ impl Group {
             settling_delay: effects.settling_delay,
             relaying_time: self.relaying_time(effects.round_trip),
             core_waits: effects.core_waits,
+            work_time: effects.work_time,
             workers: Default::default(),
             unfinished_shares: 0,
             result: Vec::new(),

@@ -55,3 +55,4 @@ mod succession;
 mod unheard;
 mod whole_steps;
 mod workers;
+mod workloads;

@@ -100,6 +100,16 @@ impl Log {
                 ];
                 self.say(Level::INFO, "re-plan", fields);
             }
+            Event::Spared { group, seq, ref servers } if engine.speaks_for(group, None) => {
+                let each = Vec::from_iter(servers.iter().take(16).map(|it| format!("s{it}")));
+                let fields = vec![
+                    ("group", json!(group.0)),
+                    ("seq", json!(seq)),
+                    ("count", json!(servers.len())),
+                    ("servers", json!(each.join(","))),
+                ];
+                self.say(Level::INFO, "busy-servers", fields);
+            }
             Event::Failed { group, epoch, ref cause, .. } => {
                 self.unfelt.entry(group).or_insert((epoch, cause.clone()));
             }

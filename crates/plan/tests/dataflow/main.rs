@@ -10,7 +10,7 @@ use executor::{Term, execute};
 use graywire_plan::{
     Collective, Cursor, DegradedServer, Layout, Member, Options, Planner, Schedule, Shape,
 };
-use proptest::collection::{btree_map, vec};
+use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -19,6 +19,7 @@ struct Job {
     layout: Layout,
     options: Options,
     degraded: Vec<DegradedServer>,
+    busy: Vec<u32>,
     shape: Shape,
 }
 
@@ -37,7 +38,8 @@ impl Job {
             let plan = |member| {
                 let shape = Shape { collective: collective(member), ..self.shape.clone() };
                 let layout = Arc::new(self.layout.clone());
-                let mut planner = Planner::new(layout, self.options, &self.degraded);
+                let mut planner =
+                    Planner::new(layout, self.options, &self.degraded).sparing(&self.busy);
                 let start = Cursor::dealing(shares).holding(holders.rotate_right(member) & 1 == 1);
                 let (mut tasks, mut rest) = (Vec::new(), Some(start));
                 while let Some(cursor) = rest {
@@ -97,13 +99,21 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
         any::<(bool, bool)>(),
     );
     let permille = prop_oneof![1..=1000u16, select(vec![500, 875])];
+    let busy = prop_oneof![Just(Default::default()), btree_set(0..14u32, 0..8)];
     let elements = prop_oneof![0..4usize, 0..most_elements];
     let call = (elements, select(vec![100, 150, 200, 400]), any::<bool>(), any::<u32>());
-    (layouts(), options, btree_map(0..9u32, (permille, 0..8u64), 0..7), call).prop_map(
-        |(layout, (schedule, piece_bytes, (non_blocking, processor_bound)), degraded, call)| {
+    (layouts(), options, btree_map(0..9u32, (permille, 0..8u64), 0..7), call, busy).prop_map(
+        |(
+            layout,
+            (schedule, piece_bytes, (non_blocking, processor_bound)),
+            degraded,
+            call,
+            busy,
+        )| {
             let (elements, partial_percent, fixed_order, turn) = call;
             Job {
                 layout,
+                busy: Vec::from_iter(busy),
                 options: Options {
                     schedule,
                     piece_bytes,
@@ -190,7 +200,7 @@ proptest! {
     #[test]
     fn a_fixed_order_survives_any_health_and_turn(mut job in jobs(150), root: Member) {
         job.shape.fixed_order = true;
-        let mut healthy = Job { degraded: vec![], ..job.clone() };
+        let mut healthy = Job { degraded: vec![], busy: vec![], ..job.clone() };
         healthy.shape.turn = 0;
         for collective in [Collective::AllReduce, Collective::Reduce(root % job.layout.size())] {
             prop_assert!(job.run(|_| collective.clone()) == healthy.run(|_| collective.clone()));
@@ -214,6 +224,7 @@ fn short_calls() -> impl Strategy<Value = Job> {
             layout: Layout::uniform(servers, nics, per_leaf),
             options: Options { piece_bytes, window_bytes: 1 << 16, ..job.options },
             degraded: degraded.collect(),
+            busy: job.busy,
             shape: Shape { element_bytes, ..job.shape },
         }
     })
@@ -226,7 +237,7 @@ proptest! {
     fn a_short_call_counts_each_contribution_once_and_keeps_its_order(job in short_calls()) {
         job.sums(Collective::AllReduce, |_| 0..job.shape.elements);
         if job.shape.fixed_order {
-            let mut healthy = Job { degraded: vec![], ..job.clone() };
+            let mut healthy = Job { degraded: vec![], busy: vec![], ..job.clone() };
             healthy.shape.turn = 0;
             prop_assert!(job.run(|_| Collective::AllReduce) == healthy.run(|_| Collective::AllReduce));
         }
@@ -250,6 +261,7 @@ fn dozens_of_groups_take_a_third_level_that_keeps_its_order() {
         layout: Layout::uniform(2 * 38, 1, 2),
         options: TINY_PIECES,
         degraded: Vec::new(),
+        busy: Vec::new(),
         shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 200) },
     };
     let degraded = [3, 40, 41].map(|server| DegradedServer {
@@ -277,6 +289,7 @@ fn a_fixed_order_does_not_follow_the_size_of_a_frame() {
                     layout: Layout::uniform(3, 2, 2),
                     options: Options { schedule, piece_bytes, ..TINY_PIECES },
                     degraded: Vec::new(),
+                    busy: Vec::new(),
                     shape: Shape {
                         fixed_order: true,
                         ..common::shape(Collective::AllReduce, elements)
@@ -306,7 +319,8 @@ fn nor_does_it_on_a_slow_fabric_whose_pieces_are_a_few_frames() {
                 [Collective::AllReduce, Collective::Reduce(1)].map(|collective| {
                     let layout = Layout::uniform(4, 2, 2);
                     let shape = Shape { collective: collective.clone(), ..shape.clone() };
-                    Job { layout, options, degraded: Vec::new(), shape }.run(|_| collective.clone())
+                    Job { layout, options, degraded: Vec::new(), busy: Vec::new(), shape }
+                        .run(|_| collective.clone())
                 })
             });
             assert!(orders.iter().all(|it| *it == orders[0]), "{schedule:?} of {elements}");
@@ -326,6 +340,7 @@ fn a_group_too_large_for_one_owner_is_split() {
                 channels_out: 0,
                 rails_out: 0,
             }],
+            busy: Vec::new(),
             shape: common::shape(Collective::AllReduce, 100),
         };
         job.sums(Collective::AllReduce, |_| 0..100);
@@ -341,6 +356,7 @@ fn a_wider_channel_and_smaller_pieces_keep_the_order_of_a_sum() {
             layout: Layout::uniform(4, 4, servers_per_leaf),
             options: Options { schedule, piece_bytes: 256, ..TINY_PIECES },
             degraded: Vec::new(),
+            busy: Vec::new(),
             shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 2003) },
         };
         let degraded =

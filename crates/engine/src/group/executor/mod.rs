@@ -38,6 +38,8 @@ pub(super) struct PendingCall {
     pub relaying_time: Duration,
     /// How long the driver had waited for a core before it.
     pub core_waits: Duration,
+    /// How long the engine's turns had taken before it.
+    pub work_time: Duration,
     pub buffers: Loan,
     /// Those that have shares of it.
     pub workers: SmallVec<[usize; 2]>,
