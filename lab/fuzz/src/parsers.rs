@@ -9,7 +9,9 @@ use graywire_join::membership::JobMembership;
 use graywire_join::roster::Roster;
 use graywire_judge::History;
 use graywire_scenario::{Limits, Options, Scenario};
-use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
+use graywire_sum::{
+    Dtype, Op, Operand, Packing, Reduction, SumMode, compress, expand, expanded_bytes,
+};
 use graywire_wire::datagram::{Envelope, Gaps};
 use graywire_wire::{Frame, frame};
 
@@ -31,7 +33,7 @@ pub fn datagram(input: &[u8]) {
     }
 }
 
-/// A real partial sum, altered. Anyone on the path can do that, if payload is not authenticated.
+/// A real partial sum and a compressed piece, altered. Anyone on the path can do that, if payload is not authenticated.
 pub fn partial(input: &[u8]) {
     let mut tape = Tape(input);
     let reduction = Reduction {
@@ -60,9 +62,19 @@ pub fn partial(input: &[u8]) {
         }
     };
     let mut partial = combine(&[Operand::Raw(&a), Operand::Raw(&b)]).expect("they are plain");
+    let mut compressed = vec![0; 2 * bytes + 8];
+    let length = compress(reduction.dtype, &a, &mut compressed);
+    compressed.truncate(length.unwrap_or(0));
+    let expanded = |compressed: &[u8]| {
+        let mut out = vec![0; expanded_bytes(compressed).ok()?];
+        expand(compressed, &mut out).is_ok().then_some(out)
+    };
+    assert!(expanded(&compressed).as_ref() == length.and(Some(&a)));
     while !tape.0.is_empty() {
+        Tape(tape.0).alter(&mut compressed);
         tape.alter(&mut partial);
     }
+    expanded(&compressed);
     let operands = [Operand::Partial(&partial), Operand::Raw(&a)];
     combine(&operands);
     let _ = reduction.finish(&operands, &mut vec![0; bytes]);
