@@ -15,6 +15,6 @@ The transport showed [no collapse and no storm of repeats](../network-cost.md#ra
 It did not come again at `b3ef519f`, in two jobs of that shape with no fault, on four shared cores of a machine at loads of 60 to 210. Each made 341 steps of 40 MB, in four calls at once.
 Payload never stopped for over 0.28 s. The slowest steps took 1.8 and 0.66 s, where the medians were 0.44 and 0.39.
 
-One cause in the transport is known that would slow a starved rank, and was not shown to be this: [a flow sends one burst in each turn](../plugin-turns.md), and [one lost train shortens that burst](../full-links.md#why-links-were-idle) for seconds.
+One cause in the transport is known that would slow a starved rank, and was not shown to be this: a flow sent one burst in each turn, which [is mended](KB11-a-late-turn-earns-one-burst.md), and [one lost train shortens that burst](../full-links.md#why-links-were-idle) for seconds.
 
 **Fix.** None was tried. Record each thread's state and its wait for a core during such a load, to tell a stall of the kernel's from one of Graywire's.
