@@ -31,7 +31,7 @@ A result is compressed once and expanded once on each server, so five bits cost 
 | Option | Verdict |
 |---|---|
 | **Compress results** | Chosen. `tight-sums.md` had rejected it, since a result could not be lent to local ranks as it arrives. It can once it is expanded, which is one pass on one rank of eight |
-| Dense partial sums too | Built, and lost: [the patch](fewer-bytes-dense.patch), for `1127d2bc`, has both. On 16 machines it sent 2.14 buffers for 2.23, and its ranks used 17 to 24 seconds of their own for each GB, against 13 to 18 with neither change. The slowest server's processor set the pace. It would gain 6 to 8% on a link that costs no processor time. A GPU cannot read that form |
+| Dense partial sums too | Built, and lost: [the patch](fewer-bytes-dense.patch), for `1127d2bc`, has both. On 16 machines the busiest sent 2.14 buffers, where results alone give 2.24. But in four pairs of jobs the median server's ranks used 2 to 6 seconds more for each GB than with neither change. The slowest server's processor set the pace. It would gain 6 to 8% on a link that costs no processor time. A GPU cannot read that form |
 | Huffman codes, with a table for each piece | Not built. They would save a further 0.3 bits, and an owner would keep a table for each of its children |
 | Rounded partial sums, and a second round for the doubtful elements | Not built. To leave only 1% in doubt takes about 19 bits, and every sender would have to keep its sums until the second round |
 
