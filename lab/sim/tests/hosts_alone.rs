@@ -333,12 +333,14 @@ fn flows_leave_a_spine_that_loses_much_or_everything() {
     }
 }
 
-/// Of the first eight seeds, the others cost 1.2 to 1.5 times.
+/// Which seeds do moves with any change of timing. Most cost 1.2 to 1.5 times.
 #[test]
 #[should_panic(expected = "steps cost")]
 fn known_issue_a_spine_that_loses_much_may_still_double_a_steps_time() {
-    let cost = cost_of_a_spine(7, 0.1);
-    assert!(cost < 1.5, "steps cost {cost} times");
+    for seed in 1..=40 {
+        let cost = cost_of_a_spine(seed, 0.1);
+        assert!(cost < 1.5, "steps cost {cost} times on seed {seed}");
+    }
 }
 
 #[test]
