@@ -17,9 +17,9 @@ use graywire_wire::{FrameKind, Time};
 
 use crate::batch::{Batch, Duplex};
 use crate::host::Host;
+use crate::packets::Packets;
 use crate::ports::{self, Ends};
 use crate::sockets::Cargo;
-use crate::traffic::Packets;
 
 /// The most that one datagram holds.
 const PACKET_BYTES: usize = 64 << 10;

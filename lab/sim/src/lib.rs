@@ -12,7 +12,7 @@
 //! | What it runs | `worker`, `workload`, `prelude`, the `lending` of its inputs, and an unruly `caller` |
 //! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
-//! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the `load` |
+//! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the `load` and its `packets` |
 
 mod attempts;
 mod batch;
@@ -29,6 +29,7 @@ mod landmarks;
 mod lending;
 mod load;
 mod losses;
+mod packets;
 mod ports;
 mod prelude;
 mod process;
@@ -55,12 +56,13 @@ use graywire_scenario::{Scale, Scenario, UNTIMED_STEPS};
 pub use error::Error;
 pub use load::{Load, Shrunk};
 pub use losses::{Loss, audit_losses};
+pub use packets::Packets;
 pub use processor::Work;
 use room::check_memory;
 pub use room::{fit, model, timed_model};
 use setup::Setup;
 pub use threading::Bulk;
-pub use traffic::{Packets, Traffic};
+pub use traffic::Traffic;
 use world::World;
 
 /// Simulates `scenario`.
