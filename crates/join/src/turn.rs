@@ -140,10 +140,7 @@ impl Turn {
             true => own.failed < others.failed,
             false => (others.earlier..others.number()).contains(&own.number()),
         };
-        // The other has then made a try of its own, on its way to this very call.
-        let was_elsewhere = own.first_site != others.first_site
-            && self.site().is_some_and(|it| Some(it) == theirs.site());
-        (is_late && !was_elsewhere).then(|| {
+        is_late.then(|| {
             format!(
                 "this start came too late: it has failed on rank {other}, which has gone on; all \
                  ranks must try again or none, so a rank that is to wait needs a longer \
@@ -169,10 +166,6 @@ impl Turn {
     pub(crate) fn is_ahead_of(self, other: Self) -> bool {
         self.jobs.finished > other.jobs.joined
             || self.runs.zip(other.runs).is_some_and(|(a, b)| a.count > b.count && !a.fits(b))
-    }
-
-    pub fn site(self) -> Option<u64> {
-        self.here.map(|it| it.0)
     }
 
     /// Whether the two have had their last job together.
