@@ -59,3 +59,18 @@ In each row the two programs give Graywire the same processes, variables and cal
 | Halves of two runs have one launch, by hand | One run |
 
 A `GRAYWIRE_ATTEMPT` for each trial ends all of them. [BU3](bugs/BU3-two-jobs-with-one-identity.md) and [SB6](bugs/SB6-two-threads-trials-are-summed.md) list what differs and is still missed.
+
+## One unnamed job at a store
+
+A review of the design proposed to stop guessing: with no name, a store has one job, and any later start is refused. [A patch](one-unnamed-job.patch) does that wherever runs are counted.
+
+| Tests | With the patch |
+|---|---|
+| BU3's two, SB6's, and ST7's skip before an `init` | Still summed |
+| ST7's skip after a timeout | No longer summed |
+| Three sweeps that today lose one trial and go on | Fail |
+
+In the cases that are left, one rank's first trial leaves no trace, so the wrong sum is of the store's **first** job, which the rule allows. SD1's two nodes that start different trials together are a first job too.
+The rule would teach users to name their sweeps, by refusing every healthy one at its second trial, along with any script that calls `init_process_group` twice. Gloo runs those. The one case that it mended needed only an exception to be removed, which was done instead.
+
+Only to refuse every unnamed job would end the kind, and that includes a plain `srun python train.py`. A `.pth` file could count a run before its first import, but it would run in every Python process of the environment, and was not built.

@@ -21,6 +21,8 @@ A wrapper's next trial used to take the place of a rank that was killed in mid-t
 
 These differ, but are still missed: the variables of a container, which cannot see its wrapper, and one that a later trial only adds. A container keeps no note of the last trial, so its `SEED=1` beside another's `SEED=2` is also a job with a seed for each rank. A variable that only one rank has is also a retry with more logging. SC6's children side by side are also a job's child beside a helper, which the parents have made in either order.
 
+To allow [only one unnamed job at a store](../trials-that-look-alike.md#one-unnamed-job-at-a-store) does not mend the rest, since what is summed is the store's first job.
+
 **Test.** `python/tests/test_uninvited.py`, `python/tests/test_identity_sweeps.py`, and `test_a_step_waits_for_its_own_rank_though_another_has_its_launch`. Expected to fail: `test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs` and `test_known_issue_a_trial_that_fails_before_its_import_is_not_summed_with_the_next`.
 
 **Cost.** A wrapper that restarts a rank needs a `GRAYWIRE_ATTEMPT`. One that does so with a new value of a variable that all ranks share, such as `TRY=2`, needs `GRAYWIRE_LAUNCH`. A wrapped rank makes one more claim, and leaves a small file until another task starts.

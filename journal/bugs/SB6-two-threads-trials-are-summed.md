@@ -13,6 +13,8 @@ If neither is, each rank has skipped the other's trial. The processes and calls 
 
 **What is left.** A trial on one rank's main thread can still meet one on another's spawned thread. That is the event loop's case, which stays allowed.
 
+To allow [only one unnamed job at a store](../trials-that-look-alike.md#one-unnamed-job-at-a-store) does not mend the rest, since what is summed is the store's first job.
+
 **Test.** `python/tests/test_identity_sweeps.py`, `test_trials_on_threads_must_be_named`. Also `test_trials_in_two_functions_on_threads_are_two_jobs`. For SG4, `test_but_an_idle_event_loop_is_no_trial`, which is refused without the fix. `test_or_if_only_one_rank_has_begun_both` and `test_so_are_they_if_the_other_thread_has_yet_to_begin` were expected to fail, and now pass. Expected to fail: `test_known_issue_or_if_one_of_them_is_the_main_thread`.
 
 **Cost.** Such threads must name their jobs, even if only one makes any.

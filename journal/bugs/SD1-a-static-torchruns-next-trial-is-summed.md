@@ -22,6 +22,8 @@ A calendar counts only if it lies within the round. The agents' store could not 
 Two nodes that start different trials at the same time are also one job whose nodes each have their own paths. A loop that goes on after the refusal comes to that, a trial apart. To refuse either would refuse its healthy twin, as in [BU3](BU3-two-jobs-with-one-identity.md).
 A late agent with a wrong clock is missed if it is late by less than the round.
 
+To allow [only one unnamed job at a store](../trials-that-look-alike.md#one-unnamed-job-at-a-store) does not mend the rest, since what is summed is the store's first job.
+
 **Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`, whose last case is the healthy twin, with a name. Also `test_nor_when_the_refused_workers_have_been_started_again` and `test_an_agent_is_found_late_whatever_its_clock`. The first of those is SG1's, and sums 1001 without the fix. For SG3, `test_a_static_node_may_be_started_again_from_another_login`, which now has a name too.
 `python/tests/test_identity_agents.py`, `test_static_nodes_with_other_arguments_and_clocks_are_one_job`.
 

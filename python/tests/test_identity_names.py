@@ -209,14 +209,15 @@ def test_another_user_who_takes_and_drops_a_keyless_stores_name_keeps_no_ranks_a
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
-@known("ST7: an init that follows one that failed is taken for a retry")
-def test_known_issue_a_rank_that_skips_a_trial_after_a_timeout_does_not_meet_a_late_one(site):
+def test_a_rank_that_skips_a_trial_after_a_timeout_does_not_meet_a_late_one(site):
     site.program(
         "script.py",
         """
         wait("first-0") if RANK else job("first", 1, variables={"GRAYWIRE_JOIN_TIMEOUT": "1"})
         job("first", 1) if RANK else job("second", 1000)
+        RANK and job("second", 1000)
         """,
     )
     site.launch("srun", "exec $PYTHON script.py")
-    assert "1001" not in site.hear("second-0", "first-1")
+    assert "too late" in site.hear("first-1")[0]
+    assert site.hear("second-0", "second-1") == ["2000", "2000"]

@@ -200,9 +200,7 @@ pub fn compare_turns(
 pub fn latecomers(turns: BTreeMap<Rank, String>) -> PyResult<BTreeMap<Rank, String>> {
     let turns = turns.iter().map(|(&rank, it)| Ok((rank, read_turn(it)?)));
     let turns = turns.collect::<PyResult<Vec<_>>>()?;
-    let kind = |turn: Turn| {
-        turn.tries.map(|it| (it.follows, it.earlier, it.failed, it.first_site, turn.site()))
-    };
+    let kind = |turn: Turn| turn.tries.map(|it| (it.follows, it.earlier, it.failed));
     let kinds = BTreeMap::from_iter(turns.iter().map(|&it| (kind(it.1), it)));
     let why = |turn: Turn| kinds.values().find_map(|&(rank, theirs)| turn.lateness(rank, theirs));
     Ok(turns.iter().filter_map(|&(rank, turn)| Some((rank, why(turn)?))).collect())
