@@ -1,7 +1,6 @@
 //! Passive monitoring: what the job's own traffic says of the link, and so how little need be probed.
 //!
-//! The transport reports its losses, so every frame of payload stands in for a probe. Those reports also come of
-//! queues and reordering, so the tests that they may open are rationed by a leaky bucket (ITU-T I.371's GCRA).
+//! The transport reports its losses, so every frame of payload stands in for a probe.
 
 use std::time::Duration;
 
@@ -14,9 +13,6 @@ const LEAST_PAUSE: Duration = Duration::from_millis(50);
 /// How long others' calls may outlast this rank's.
 const LULL: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// Reports may open one test in each such interval, and `REPORT_BURST` at once.
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-const REPORT_BURST: u32 = 6;
 /// A working link should carry a frame so often each way. With the reflectors' warnings, 0.5% then shows within
 /// 100 ms in all but one case in 500. What is missed during a call is made up after it, up to `MOST_OWED` frames:
 /// twice as many kept a small machine busy into its next call.
@@ -73,15 +69,11 @@ pub(crate) struct Activity {
     unspent: [u64; 2],
     /// The time up to which the link has carried as many frames as it should.
     covered_until: Time,
-    rationed_until: Time,
     /// When the link was last free of payload, and a moving average of how late this process wakes.
     free_at: Time,
     lateness: Duration,
     /// When a slow wire would have carried the payload so far.
     loaded_until: Time,
-    /// Since when the transport has had a backlog, and when that last was for half the deadline.
-    backlog_at: Option<Time>,
-    behind_at: Option<Time>,
 }
 
 impl Activity {
@@ -93,6 +85,11 @@ impl Activity {
 
     pub fn is_resting(&self, now: Time) -> bool {
         !self.is_at_work(now) || self.is_yielding && now - self.carried_at > TO_REST
+    }
+
+    /// Whether the link has carried payload within half of the deadline.
+    pub fn has_just_stopped(&self, now: Time) -> bool {
+        now - self.carried_at < DEADLINE / 2
     }
 
     pub fn is_yielding(&self) -> bool {
@@ -130,19 +127,6 @@ impl Activity {
             }
             _ => now < self.payload_at + LEAST_PAUSE + 2 * round_trip,
         }
-    }
-
-    /// Learns whether the transport `has_backlog` in its own queue or a path's, and if that `is_moving`.
-    pub fn note_backlog(&mut self, now: Time, has_backlog: bool, is_moving: bool) {
-        self.backlog_at = self.backlog_at.or(Some(now)).filter(|_| has_backlog);
-        if is_moving && self.backlog_at.is_some_and(|at| now - at > DEADLINE / 2) {
-            self.behind_at = Some(now);
-        }
-    }
-
-    /// Whether a call is waiting for payload that its paths cannot take any faster.
-    pub fn is_held_up(&self, now: Time) -> bool {
-        self.open_calls > 0 && self.behind_at.is_some_and(|at| now - at < 5 * DEADLINE)
     }
 
     /// Whether the job has paused, so that probes go as they are due, with no call to keep clear
@@ -230,11 +214,7 @@ impl Activity {
     pub fn shortfall(&mut self, now: Time) -> usize {
         let covered = self.unspent[0].min(self.unspent[1]);
         self.unspent = self.unspent.map(|it| (it - covered).min(MOST_OWED.into()));
-        self.note_probes(if self.is_heeded(now) || self.is_yielding {
-            covered as usize
-        } else {
-            0
-        });
+        self.note_probes(covered as usize);
         // With no spare core, ample payload also covers the rounds until the link rests.
         let ahead = if self.is_yielding { now + TO_REST } else { now };
         self.covered_until = self.covered_until.clamp(now - MOST_OWED * FRAME_INTERVAL, ahead);
@@ -243,21 +223,5 @@ impl Activity {
 
     pub fn note_probes(&mut self, probes: usize) {
         self.covered_until = self.covered_until + FRAME_INTERVAL * probes as u32;
-    }
-
-    /// Whether a report of loss may open a test.
-    pub fn is_heeded(&self, now: Time) -> bool {
-        self.rationed_until - now < REPORT_BURST * REPORT_INTERVAL
-    }
-
-    /// Notes that one has.
-    pub fn note_test(&mut self, now: Time) {
-        self.rationed_until = (self.rationed_until.max(now) + REPORT_INTERVAL)
-            .min(now + (REPORT_BURST + 1) * REPORT_INTERVAL);
-    }
-
-    /// Learns that another link has been found faulty, which explains the last false alarms.
-    pub fn forgive_tests(&mut self) {
-        self.rationed_until = Time::ZERO;
     }
 }

@@ -1,24 +1,30 @@
-//! A token bucket for probes, counted in the time that they take at their bottleneck.
+//! One token bucket for all that a server's probers send, counted in the time that it takes at
+//! their bottleneck. A probe's cost includes its echo. Only time and payload fill the bucket, and
+//! no loss or delay does.
 //!
-//! On a link of known rate that is the wire's time. Elsewhere it is as likely a processor's, so it is measured by
-//! how far apart a train's echoes come (packet-train dispersion: Dovrolis, Ramanathan and Moore, 2004). A slow or
-//! crowded machine thus gets fewer probes, however many links are suspect.
+//! Each NIC keeps a copy. It charges its background probes as if all NICs sent as many, and tells
+//! the others what else it spends. So one suspect link can have all of the server's budget.
+//!
+//! A path is *scarce* if it cannot both carry the evidence for the deadline and leave the job its
+//! rate. Other servers may share it unseen. But they share it with the job's payload too, so while
+//! that moves, only its frames fill the bucket. Background probes then do little but measure.
 
 use std::time::Duration;
 
-use graywire_wire::{Rate, Time};
+use graywire_wire::Time;
 
-use crate::allowance::FOR_A_LOSS;
-use crate::signal::{SMALL_BYTES, Size};
-use crate::tolerance::{DEADLINE, EXCESS, TO_PASS};
+use crate::gauge::Gauge;
+use crate::signal::Size;
 
 /// What one or two tests may take at once.
 const BURST: Duration = Duration::from_millis(200);
-/// No kernel takes less to send a datagram and to receive its echo.
-const LEAST_COST: Duration = Duration::from_micros(5);
-
-/// The part of the time that probes may always have.
+/// The deadline needs 2,300 probes a second from each NIC. At this cost they take 15% of the time.
+const SCARCE: Duration = Duration::from_micros(65);
+/// The part of the time that probes may always have, unless the path is scarce.
 const LEAST_SHARE: f32 = 0.007;
+/// On a scarce path, the part of the time or of payload's frames that tests have, and the part of
+/// the time that background probes have. Heartbeats have at most as much.
+const SCARCE_SHARES: [f32; 2] = [0.04, 0.03];
 
 /// What decides how much of the time probes may take.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,7 +38,7 @@ pub(crate) enum Share {
 }
 
 /// Which tests may hurry when the bucket runs low.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
     High,
     Usual,
@@ -40,105 +46,58 @@ pub(crate) enum Priority {
 }
 
 pub(crate) struct Budget {
-    /// What a probe of each size takes.
-    pub costs: [Duration; 2],
-    /// The part of its share that it gets, which is less while hosts are behind.
-    pub pace: f32,
-    /// The part of that which is for probes that no test needs. It is less while cores are busy.
+    pub gauge: Gauge,
+    /// The part of its share that is for probes that no test needs. It is less while cores are busy.
     pub room: f32,
-    /// How many times its cost a probe is charged.
-    price: u32,
-    /// The processor's time that sending one has lately taken. It limits only probes that no
-    /// test needs, so that a slow machine still ends its tests, and takes a mended link back.
-    sending: Duration,
-    /// How many times over that time is charged. A machine has one budget for it, which is that of
-    /// two links, and deals it evenly.
-    sharers: f32,
-    is_measured: bool,
-    has_timed_full: bool,
-    /// How many small probes have the bytes of a full one.
-    small_in_full: u32,
-    /// What probes have cost, and what the price has added to that.
-    spent: Duration,
-    surcharge: Duration,
+    /// Whether all of the server's NICs lose most of their probes, which leaves none to measure with.
+    pub is_jammed: bool,
+    debt: Duration,
+    /// What the server's other NICs have yet to be charged.
+    untold: Duration,
     refilled_at: Time,
     share: f32,
     kind: Share,
 }
 
 impl Budget {
-    pub fn new(rate: Option<Rate>, full_bytes: usize, links: usize) -> Self {
-        let on_wire = |rate: Rate| [SMALL_BYTES, full_bytes].map(|bytes| rate.time_for(bytes));
+    pub fn new(gauge: Gauge) -> Self {
+        let (debt, untold, refilled_at) = Default::default();
         Self {
-            costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
-            pace: 1.0,
+            gauge,
             room: 1.0,
-            price: 1,
-            sending: Duration::ZERO,
-            sharers: (links as f32 / 2.0).max(1.0),
-            is_measured: rate.is_none(),
-            has_timed_full: false,
-            small_in_full: (full_bytes / SMALL_BYTES) as u32,
-            spent: Duration::ZERO,
-            surcharge: Duration::ZERO,
-            refilled_at: Time::ZERO,
+            is_jammed: false,
+            debt,
+            untold,
+            refilled_at,
             share: 0.0,
             kind: Share::Unused,
         }
     }
 
-    /// Takes the spacing of a train's echoes. A wait for a core only ever adds to it, so the estimate is a lower quartile.
-    pub fn measure(&mut self, size: Size, spacing: Duration) {
-        let by_bytes = self.costs[Size::Small as usize] * self.small_in_full;
-        let cost = &mut self.costs[size as usize];
-        // A slow wire takes far longer over a large probe than was guessed.
-        let is_first = size == Size::Full && !std::mem::replace(&mut self.has_timed_full, true);
-        if self.is_measured {
-            let most = if is_first { by_bytes.max(*cost) } else { *cost * 17 / 16 };
-            *cost = spacing.clamp(*cost * 13 / 16, most).max(LEAST_COST);
-        }
+    pub fn is_scarce(&self) -> bool {
+        !self.gauge.is_known && (self.is_jammed || self.gauge.together() > SCARCE)
     }
 
-    /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor
-    /// that delivers in batches hides that time from the echoes' spacing. This is a moving average,
-    /// which one long interrupt cannot raise by much.
-    pub fn measure_sending(&mut self, each: Duration) {
-        if self.is_measured {
-            self.sending = (7 * self.sending + each.min(4 * self.sending.max(LEAST_COST))) / 8;
-        }
-    }
-
-    /// The processor's time that so many `probes` take to send.
-    pub fn sending_time(&self, probes: usize) -> Duration {
-        self.sending * probes as u32
+    /// How many of this server's NICs share the bottleneck.
+    fn own_sharers(&self) -> f32 {
+        self.gauge.sharers().min(self.gauge.links as f32)
     }
 
     pub fn refill(&mut self, now: Time, share: Share) {
         // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
-        self.share = self.pace
-            * match (share, self.is_measured) {
-                (Share::BesidePayload, true) => LEAST_SHARE,
-                (Share::BesidePayload, false) => 0.02,
-                (Share::WithoutPause, _) => 0.06,
-                (Share::BetweenCalls, true) => 0.12,
-                (Share::BetweenCalls, false) => 0.08,
-                (Share::Unused, _) => 0.5,
-            };
+        self.share = match (share, self.gauge.is_known) {
+            (Share::BesidePayload | Share::WithoutPause, _) if self.is_scarce() => 0.0,
+            _ if self.is_scarce() => SCARCE_SHARES[0] * self.own_sharers() / self.gauge.sharers(),
+            (Share::BesidePayload, false) => LEAST_SHARE,
+            (Share::BesidePayload, true) => 0.02,
+            (Share::WithoutPause, _) => 0.06,
+            (Share::BetweenCalls, false) => 0.12,
+            (Share::BetweenCalls, true) => 0.08,
+            (Share::Unused, _) => 0.5,
+        };
         self.kind = share;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.credit(elapsed);
-    }
-
-    /// Whether a test with large probes would take over half of the deadline, even to pass.
-    pub fn has_dear_large(&self) -> bool {
-        self.is_measured && self.costs[Size::Full as usize].mul_f32(TO_PASS / EXCESS) > DEADLINE / 2
-    }
-
-    /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes
-    /// with an echo for another NIC's probe, and to wake for and receive a frame costs as much as
-    /// to send it.
-    pub fn idle_spacing(&self) -> Duration {
-        4 * self.sending * 20
     }
 
     pub fn is(&self, share: Share) -> bool {
@@ -147,121 +106,102 @@ impl Budget {
 
     /// Adds the present share of `time`.
     pub fn credit(&mut self, time: Duration) {
-        self.repay(time.mul_f32(self.share));
+        self.debt = self.debt.saturating_sub(time.mul_f32(self.share));
     }
 
-    /// Takes a lost probe that speaks against the link. So a test that keeps finding losses goes on to
-    /// its verdict, however much false alarms have spent. Their half of the bucket gets nothing back.
-    pub fn note_evidence(&mut self) {
-        if self.is_measured {
-            let refund = self.costs[Size::Small as usize].mul_f32(FOR_A_LOSS);
-            self.repay(refund.min(self.debt().saturating_sub(BURST / 2)));
+    /// Takes so many `frames` of payload that have crossed this link, one way or the other.
+    pub fn earn(&mut self, frames: u32) {
+        if self.is_scarce() {
+            let probes = SCARCE_SHARES[0] * self.own_sharers() * frames as f32 / 2.0;
+            self.debt = self.debt.saturating_sub(self.gauge.costs[0].mul_f32(probes));
         }
-    }
-
-    fn repay(&mut self, time: Duration) {
-        self.spent = self.spent.saturating_sub(time.saturating_sub(self.surcharge));
-        self.surcharge = self.surcharge.saturating_sub(time);
-    }
-
-    pub fn price(&self) -> u32 {
-        self.price
-    }
-
-    /// What a price has added lapses as it falls. Otherwise one train in a jam would be paid off for a minute.
-    pub fn set_price(&mut self, price: u32) {
-        if price < self.price {
-            self.surcharge = self.surcharge * (price - 1) / (self.price - 1);
-        }
-        self.price = price;
-    }
-
-    fn debt(&self) -> Duration {
-        self.spent + self.surcharge
     }
 
     /// How many background probes of `size` may go in `interval`. They leave some of the rate to refill the bucket,
     /// and full-size ones get only what small ones have left.
     pub fn allowance(&self, size: Size, interval: Duration, is_for_test: bool) -> f32 {
-        let spent = self.debt().div_duration_f32(BURST);
+        let spent = self.debt.div_duration_f32(BURST);
         let part = match size {
             Size::Small => 3.0 - 3.0 * spent,
             Size::Full => 1.0 - 8.0 * spent,
         };
-        let (sending, share) = match is_for_test {
-            true => (Duration::ZERO, self.share),
-            false => {
-                let share = (self.share * self.room).max(self.share.min(LEAST_SHARE));
-                (self.sending.mul_f32(self.sharers), share)
-            }
+        let (cost, share) = match is_for_test {
+            true => (self.gauge.costs[size as usize].max(self.gauge.together()), self.share),
+            false => (
+                self.background_cost(size),
+                (self.share * self.room).max(self.share.min(LEAST_SHARE)),
+            ),
         };
-        let cost = self.costs[size as usize].max(sending).max(Duration::from_nanos(1));
-        part.clamp(0.0, 0.8) * share * interval.div_duration_f32(cost * self.price)
+        part.clamp(0.0, 0.8) * share * interval.div_duration_f32(cost.max(Duration::from_nanos(1)))
     }
 
-    /// Whether a test may hurry. Each priority leaves half of its part to those above.
+    /// A machine has the processor's time of two links for sending. That limits no test, so that a
+    /// slow machine still ends its tests, and takes a mended link back.
+    fn background_cost(&self, size: Size) -> Duration {
+        let sending = self.gauge.sending * self.gauge.links.max(2) / 2;
+        self.gauge.costs[size as usize].max(self.gauge.together()).max(sending)
+    }
+
+    /// How far apart a NIC's trains of so many `probes` must be, if they only measure the path.
+    pub fn period(&self, probes: usize) -> Duration {
+        let loaded = if self.is_scarce() { self.gauge.loaded() } else { Duration::ZERO };
+        self.background_cost(Size::Small).max(loaded).mul_f32(probes as f32 / SCARCE_SHARES[1])
+    }
+
+    /// Whether a test may hurry. Each priority leaves half of its part to those above, and on a
+    /// scarce path nearly all.
     pub fn allows_test(&self, priority: Priority) -> bool {
-        self.debt() < BURST / (1 << priority as u32)
+        let halvings = priority as u32 * if self.is_scarce() { 2 } else { 1 };
+        self.debt < BURST / (1 << halvings)
     }
 
-    /// The fewest probes that take as long as `most` would on a fast path, and so are worth a wake-up.
-    pub fn worthwhile(&self, most: usize) -> usize {
-        let share = LEAST_COST.div_duration_f32(self.costs[Size::Small as usize]);
-        (most as f32 * share.min(1.0)) as usize
-    }
-
-    /// Pays for `probes`, and returns the time that they take.
-    pub fn spend(&mut self, size: Size, probes: usize) -> Duration {
-        let cost = self.costs[size as usize] * probes as u32;
-        // Heartbeats and a silence's probes go whatever is left, and must not keep the bucket empty.
-        if self.spent < BURST || !self.is_measured {
-            self.spent += cost;
+    /// How long it may be before each of the server's NICs has been allowed so many `probes`.
+    pub fn wait_for(&self, probes: f32) -> Duration {
+        if self.gauge.is_known {
+            return Duration::ZERO;
         }
-        self.surcharge += cost * (self.price - 1);
-        cost * self.price
+        let cost = self.gauge.together().mul_f32(probes);
+        (self.debt + cost).saturating_sub(BURST).div_f32(self.share.max(SCARCE_SHARES[0]))
     }
-}
 
-#[test]
-fn slow_sending_takes_nothing_from_a_test_that_is_in_no_hurry() {
-    let mut budget = Budget::new(None, 1500, 2);
-    budget.refill(Time::ZERO, Share::BesidePayload);
-    let allowance = |it: &Budget, is_for_test| it.allowance(Size::Small, BURST, is_for_test);
-    let usual = allowance(&budget, false);
-    (0..40).for_each(|_| budget.measure_sending(50 * LEAST_COST));
-    assert!(allowance(&budget, false) < usual / 40.0);
-    assert_eq!(allowance(&budget, true), usual);
-}
+    /// The least time between a silence's single probes, and between its rounds of up to eight
+    /// probes and checks. Those go as they like until the bucket is empty.
+    pub fn pace_of_silence(&self) -> [Duration; 2] {
+        let each = if self.gauge.is_known { Duration::ZERO } else { 7 * self.gauge.together() };
+        [each, if self.allows_test(Priority::High) { Duration::ZERO } else { 16 * each }]
+    }
 
-#[test]
-fn a_machine_spends_no_more_on_sending_for_eight_links_than_for_two() {
-    let [two, eight] = [2, 8].map(|links| {
-        let mut budget = Budget::new(None, 1500, links);
-        budget.refill(Time::ZERO, Share::BetweenCalls);
-        (0..40).for_each(|_| budget.measure_sending(2 * LEAST_COST));
-        links as f32 * budget.allowance(Size::Small, BURST, false)
-    });
-    assert!((eight / two - 1.0).abs() < 0.01, "{two}, {eight}");
-}
+    /// Pays for small `probes` of which each of the server's NICs sends as many. A scarce path
+    /// has set their [`period`](Self::period) apart.
+    pub fn spend_evenly(&mut self, probes: usize) {
+        if !self.is_scarce() {
+            self.charge(self.gauge.together() * probes as u32);
+        }
+    }
 
-#[test]
-fn a_train_at_a_jams_price_is_not_owed_for_once_the_price_has_fallen() {
-    let mut budget = Budget::new(None, 1500, 2);
-    budget.set_price(256);
-    budget.spend(Size::Small, 640);
-    assert!(!budget.allows_test(Priority::High));
-    (1..256).rev().for_each(|price| budget.set_price(price));
-    assert_eq!(budget.debt(), 640 * LEAST_COST);
-}
+    /// Pays for other `probes`, and returns the time that they take.
+    pub fn spend(&mut self, size: Size, probes: usize) -> Duration {
+        let cost = self.gauge.costs[size as usize] * probes as u32;
+        self.charge(cost);
+        self.untold +=
+            cost.mul_f32((self.own_sharers() - 1.0) / (self.gauge.links.max(2) - 1) as f32);
+        cost
+    }
 
-#[test]
-fn losses_pay_for_a_test_however_much_was_spent_and_give_suspicions_nothing() {
-    let mut budget = Budget::new(None, 1500, 2);
-    (0..1_000_000).for_each(|_| _ = budget.spend(Size::Small, 1));
-    assert!(!budget.allows_test(Priority::High));
-    for _ in 0..100 {
-        budget.note_evidence();
-        assert!(budget.allows_test(Priority::High) && !budget.allows_test(Priority::Usual));
-        budget.spend(Size::Small, 200);
+    /// Takes what another of the server's NICs has spent. A silence's probes go at their own
+    /// share whatever is left, and must not keep the bucket empty.
+    pub fn charge(&mut self, cost: Duration) {
+        if self.debt < 2 * BURST || self.gauge.is_known {
+            self.debt += cost;
+        }
+    }
+
+    /// Whether what the others are to be charged is worth telling.
+    pub fn has_untold(&self) -> bool {
+        self.untold >= BURST / 50
+    }
+
+    pub fn poll_untold(&mut self) -> Duration {
+        if self.has_untold() { std::mem::take(&mut self.untold) } else { Duration::ZERO }
     }
 }

@@ -10,13 +10,14 @@ use graywire_transport::TransportConfig;
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::allowance::Allowance;
+use crate::budget::Budget;
 use crate::sequential_test::{Hypotheses, SequentialTest};
 use crate::session::{Location, Outcome, Session};
 use crate::siblings::{HEAVY_LOSS, Siblings};
 use crate::signal::{KINDS, SMALL_UP, Size, WAYS, covers};
 use crate::targets;
-use crate::tolerance::{TO_PASS, TO_RETURN};
-use crate::traffic::TrafficEvidence;
+use crate::tolerance::{DEADLINE, EXCESS, TO_PASS, TO_RETURN, damping_tuning};
+use crate::traffic::{Record, TrafficEvidence};
 use crate::width::Width;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
@@ -38,11 +39,10 @@ pub(crate) struct Judge {
     pub sessions: Vec<Session>,
     pub siblings: Siblings,
     pub traffic: TrafficEvidence,
+    pub budget: Budget,
     pub allowance: Allowance,
     /// Whether it may begin tests and give verdicts.
     pub is_on_duty: bool,
-    /// Whether a test of large probes would take too long to show a light loss.
-    are_large_dear: bool,
     tuning: DetectorTuning,
     tests: [Option<SequentialTest>; KINDS],
     /// The tests that a link which is out of service has yet to pass.
@@ -62,9 +62,10 @@ impl Judge {
     pub fn new(
         config: &TransportConfig,
         link: Rank,
-        tuning: DetectorTuning,
+        now: Time,
         sessions: Vec<Session>,
         siblings: Siblings,
+        budget: Budget,
     ) -> Self {
         let version = u64::from(config.incarnation) << 32;
         let latest = Verdict { link, judge: VerdictSource::Host, version, fault: None };
@@ -74,15 +75,16 @@ impl Judge {
             sessions,
             siblings,
             traffic: TrafficEvidence::default(),
+            budget,
             allowance: Allowance::default(),
-            are_large_dear: false,
-            tuning,
+            tuning: damping_tuning(Some(config)),
             tests: Default::default(),
             owed: Default::default(),
             damping: Damping::default(),
             credited_until: Time::ZERO,
             doubts_until: [Time::ZERO; 2],
-            strict_until: [Time::ZERO; 2],
+            // A test is lenient after a clean spell, and there has been none yet.
+            strict_until: [if config.rate.is_none() { now + DEADLINE / 2 } else { now }; 2],
             cleared_until: Time::ZERO,
             latest,
             // An earlier process may have left the link declared faulty, and only this one can lift that.
@@ -171,14 +173,6 @@ impl Judge {
         self.open_tests(size).any(|(_, test, rates)| !rates.expects_loss && test.has_lost())
     }
 
-    /// Whether lost small probes are likelier this link's fault than a loss that is tolerated, which
-    /// would have test after test pass.
-    pub fn is_borne_out(&self, now: Time) -> bool {
-        self.is_in_service()
-            && self.is_surprised(Size::Small)
-            && (now >= self.strict_until[Size::Small as usize] || self.is_promising(Size::Small))
-    }
-
     /// Whether a verdict is likely to hang on the tests of `size`, or the link's return does.
     pub fn is_urgent(&self, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, rates)| match self.is_in_service() {
@@ -237,12 +231,19 @@ impl Judge {
         targets::lone_one(&self.sessions, test.targets()).is_some()
     }
 
-    /// Whether tests of `size` may send. A link of known rate shares no bottleneck that its budget
-    /// ignores, and one that is out has no payload to pay for its return.
+    /// Whether a test with large probes would take over half of the deadline, even to pass.
+    pub fn are_large_dear(&self) -> bool {
+        let gauge = &self.budget.gauge;
+        !gauge.is_known && gauge.costs[Size::Full as usize].mul_f32(TO_PASS / EXCESS) > DEADLINE / 2
+    }
+
+    /// Whether tests of `size` are within the allowance. A link of known rate has room to spare, and
+    /// one that is out has no payload to pay for its return.
     pub fn can_afford(&self, now: Time, size: Size) -> bool {
-        self.allowance.left(now, size) > 0.0
+        size == Size::Small
+            || !self.allowance.is_spent(now)
             || !self.is_in_service()
-            || self.sessions.iter().all(|it| it.queues_mark)
+            || self.budget.gauge.is_known
     }
 
     /// Opens the tests that are not open yet, and says whether there were any.
@@ -278,18 +279,6 @@ impl Judge {
         for kind in self.kinds(size, direction).filter(|&it| !self.owed[it]) {
             self.tests[kind].take_if(|it| !it.has_lost() && it.owed_probes <= 0.0);
         }
-    }
-
-    /// Learns that somebody else has counted a loss which the tests of `size` may find.
-    pub fn mark_warned(&mut self, size: Size, direction: Direction) {
-        for kind in self.kinds(size, direction) {
-            self.tests[kind].iter_mut().for_each(|test| test.is_warned = true);
-        }
-    }
-
-    /// Whether the tests of `size` have no more behind them than losses that a queue may explain.
-    pub fn is_mere_suspicion(&self, size: Size) -> bool {
-        !self.matters(size) && !self.open_tests(size).any(|(_, test, _)| test.is_warned)
     }
 
     /// Learns that the open tests are only a check after a rest.
@@ -335,8 +324,8 @@ impl Judge {
             .filter(|_| is_trusted)
             .into_iter()
             .for_each(|it| self.siblings.note_delay(it));
-        if is_trusted && !session.is_last_resort {
-            self.siblings.backoff.note_train(outcome.length, outcome.dropped);
+        if is_trusted && !session.is_last_resort && !session.queues_mark {
+            self.siblings.note_train(now, outcome.length, outcome.lost);
         }
         if is_trusted && outcome.is_unexplained {
             self.siblings.note_uncounted_loss(now);
@@ -369,8 +358,9 @@ impl Judge {
             }
             let rates = self.hypotheses(kind);
             if let Some(test) = &mut self.tests[kind] {
-                if counts.lost > 0.0 && (!rates.expects_loss || test.has_stood_out) {
-                    self.allowance.note_evidence(now, outcome.size);
+                let is_telling = counts.lost > 0.0 && (!rates.expects_loss || test.has_stood_out);
+                if is_telling && outcome.size == Size::Full {
+                    self.allowance.note_evidence(now);
                 }
                 test.add(now, target, counts, outcome.delay.unwrap_or_default(), rates);
                 may_overflow.then(|| test.make_strict(now));
@@ -499,9 +489,14 @@ impl Judge {
         let Some(asked_at) = test.asked_at else { return false };
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let is_heavy = loss_ppm as f32 >= HEAVY_LOSS * 1e6;
-        // In a backoff they send too few probes to show what they lose.
-        let awaits_siblings = self.siblings.backoff.price() >= 2.0
+        // Unless their payload is clean, the budget must have let them send enough to show such a loss.
+        let probes = CONTROL_PROBES.min(3e6 / loss_ppm as f32);
+        let awaits_siblings = self.siblings.usual_payload() != Record::Clean
+            && now < asked_at + self.budget.wait_for(probes)
+            || self.siblings.are_choked()
             || self.siblings.begin_to_lose()
+            // Their averages take a few trains to follow an onset.
+            || is_heavy && self.siblings.lose_any() && now < asked_at + UNSURE_WAIT / 2
             || is_heavy
                 && self.siblings.are_unsure()
                 && (now < asked_at + UNSURE_WAIT || self.siblings.lose_any());
@@ -510,7 +505,7 @@ impl Judge {
                 .is_some_and(|it| it.cleared_at < asked_at + CLEARED_FOR);
         // On so slow a link they could not show a light loss of large frames. Their payload will.
         let awaits_siblings = awaits_siblings
-            || Size::BOTH[kind / 2] == Size::Full && self.are_large_dear && !is_heavy;
+            || Size::BOTH[kind / 2] == Size::Full && self.are_large_dear() && !is_heavy;
         now >= asked_at + wait && !(self.is_in_service() && (awaits_siblings || awaits_reflector))
     }
 
@@ -564,8 +559,7 @@ impl Judge {
         self.sessions.iter_mut().for_each(|it| it.base.usual = usual_base);
         for kind in 0..KINDS {
             // A suspicion that has used up its allowance, and found nothing, is dropped.
-            let size = Size::BOTH[kind / 2];
-            if !self.can_afford(now, size)
+            if !self.can_afford(now, Size::BOTH[kind / 2])
                 && let Some(test) = self.tests[kind].take_if(|it| !it.has_lately_lost(now))
             {
                 self.note_false_alarm(now, kind, &test);

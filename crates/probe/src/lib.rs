@@ -23,15 +23,15 @@
 //! | `width` | Paths that carry no frame of full size |
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
-//! | `budget`, `allowance`, `backoff`, `activity` | How much may be probed, and how much need be |
+//! | `gauge`, `budget`, `allowance`, `activity` | What a probe costs, how much may be probed, and how much need be |
 //! | `prober` | Input and output, what to send next, and who is on duty |
 
 mod activity;
 mod allowance;
-mod backoff;
 mod base;
 mod budget;
 mod disorder;
+mod gauge;
 mod judge;
 mod ledger;
 mod link_judge;

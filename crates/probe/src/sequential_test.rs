@@ -118,8 +118,6 @@ pub(crate) struct SequentialTest {
     pub owed_probes: f32,
     /// Whether no loss has led to it or been found by it, so that its pass is no false alarm.
     pub is_precaution: bool,
-    /// Whether a reflector or a port's counters have reported a loss.
-    pub is_warned: bool,
     /// Whether payload has blamed the link. That outlasts the losses, which smaller frames may end.
     pub is_directed: bool,
     /// Whether payload has shown enough for a verdict, so that one loss with each reflector bears it out.
@@ -142,7 +140,6 @@ impl SequentialTest {
             asked_at: None,
             owed_probes: 0.0,
             is_precaution: false,
-            is_warned: false,
             is_directed: false,
             is_backed: false,
             cleared_delay: Duration::ZERO,

@@ -13,8 +13,9 @@ use std::time::Duration;
 use graywire_wire::{Direction, Rank, Time};
 
 use self::outcome::RUN;
-pub(crate) use self::outcome::{CONGESTED_FOR, Counts, Outcome};
+pub(crate) use self::outcome::{Counts, Outcome};
 use crate::base::BaseRoundTrip;
+use crate::gauge::Timing;
 use crate::signal::{BALLAST_PARTS, Echo, Size, WAYS, covers};
 use crate::stalls::Stalls;
 use crate::width::PathWidth;
@@ -61,6 +62,7 @@ struct Train {
     is_marked: bool,
     /// Whether it lost a run on the way that it does not try. There its frames share datagrams, so that is no sign of a queue.
     is_void: bool,
+    timing: Option<Timing>,
     /// When its last probe, or a later one, was echoed.
     overtaken_at: Option<Time>,
 }
@@ -94,8 +96,8 @@ pub(crate) struct Session {
     pub cleared_at: Time,
     /// How long the NIC's probes may stand in queues.
     pub queueing: Duration,
-    /// Whether those queues are not the job's, so that trains which stand in them must fill the window.
-    pub are_hosts_behind: bool,
+    /// Whether the path is scarce, so that trains which stand in those queues must fill the window.
+    pub is_scarce: bool,
     pub width: PathWidth,
     /// Whether its large probes are cut to what a narrow path carries.
     is_cut: bool,
@@ -137,7 +139,7 @@ impl Session {
             is_bystander: false,
             cleared_at: Time::ZERO,
             queueing: Duration::ZERO,
-            are_hosts_behind: false,
+            is_scarce: false,
             width: PathWidth::default(),
             is_cut: false,
             queues_mark,
@@ -212,7 +214,7 @@ impl Session {
 
     /// How many trains are on their way. Those that are long overdue are taken to have left the network.
     pub fn in_flight(&self, now: Time) -> usize {
-        let queueing = if self.are_hosts_behind { self.queueing } else { Duration::ZERO };
+        let queueing = if self.is_scarce { self.queueing } else { Duration::ZERO };
         let since = now - (20 * MS + 2 * self.base_round_trip() + queueing);
         let unanswered = |it: &&Train| it.overtaken_at.is_none() && it.sent_at >= since;
         self.trains.iter().rev().take_while(unanswered).count()
@@ -245,9 +247,15 @@ impl Session {
             replies,
             is_marked: false,
             is_void: false,
+            timing: None,
             overtaken_at: None,
         });
         first
+    }
+
+    /// Has the train that was just sent measure the path.
+    pub fn time_last(&mut self, timing: Timing) {
+        self.trains.back_mut().into_iter().for_each(|it| it.timing = Some(timing));
     }
 
     /// Learns that this host's own socket has overflowed.

@@ -12,7 +12,6 @@ use bytes::{Buf, BufMut};
 use graywire_topology::NicMap;
 use graywire_wire::{Rank, Time};
 
-use crate::backoff::Backoff;
 use crate::session::Counts;
 use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
 use crate::targets::nic_of;
@@ -38,6 +37,8 @@ const DELAY_UNIT: Duration = Duration::from_millis(1);
 const UNSURE_FOR: Duration = Duration::from_millis(100);
 const UNSURE: u8 = 1 << KINDS;
 const CHOKED: u8 = UNSURE << 1;
+/// A NIC that loses so many of its probes, counted or not, can be nobody's control.
+const CHOKING_LOSS: f32 = 0.4;
 /// The two highest bits of that byte hold the width.
 const WIDTH_SHIFT: u32 = 6;
 /// The last byte of a report. A liveness check's is the top of a clock, and never this.
@@ -55,11 +56,14 @@ struct Report {
     is_unsure: bool,
     is_choked: bool,
     payload: Record,
+    /// What a probe takes when all NICs send together, in microseconds; zero until it is measured.
+    cost: u16,
 }
 
 #[derive(Default)]
 pub(crate) struct Siblings {
-    pub backoff: Backoff,
+    /// What this NIC's [gauge](crate::gauge::Gauge::own) says, once it has measured.
+    pub cost: Duration,
     /// For each kind of test and each window, by session.
     own: [[BTreeMap<usize, Counts>; 2]; KINDS],
     /// From when and until when the network is taken to be lossy, whatever the averages say by luck.
@@ -75,6 +79,10 @@ pub(crate) struct Siblings {
     latest_delay: Duration,
     /// The first and the latest of a spell of losses that could not be counted.
     uncounted: Option<Range<Time>>,
+    /// A moving average of the share of its small probes that had no echo.
+    unechoed: f32,
+    /// When all of the server's NICs were last choked.
+    jammed_at: Option<Time>,
     told: Report,
     /// The kinds for which the others are to be asked, one bit each.
     asks: u8,
@@ -183,15 +191,38 @@ impl Siblings {
         self.are_unsure() && self.usual_loss(0).max(self.usual_loss(1)) > LIGHT_LOSS
     }
 
-    /// Whether this NIC and all the others lose most of their probes, which is thus no link's fault.
-    /// Those out of service count too, since a jam may be what took them out.
-    pub fn are_jammed(&self) -> bool {
-        self.backoff.is_choked() && self.others.values().all(|it| it.0.is_choked)
+    /// The median of what this NIC and the others in service have found a probe to cost, or zero.
+    pub fn usual_cost(&self) -> Duration {
+        let others = self.others.values().filter(|it| !it.1).map(|it| it.0.cost);
+        let others = others.map(|it| Duration::from_micros(it.into()));
+        let mut all = Vec::from_iter(others.chain([self.cost]).filter(|it| !it.is_zero()));
+        all.sort_unstable();
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Likewise, what has become of their payload.
     pub fn usual_payload(&self) -> Record {
         Record::ALL[self.lower_quartile(|it| f32::from(it.payload as u8)) as usize]
+    }
+
+    /// Whether this NIC and all the others have lately lost most of their probes, which is thus no
+    /// link's fault. Those out of service count too, since a jam may be what took them out.
+    pub fn are_jammed(&self) -> bool {
+        self.jammed_at.is_some_and(|at| self.aged_at - at < MEMORY / 4)
+    }
+
+    /// Whether those in service lose too much to show that another link is worse.
+    pub fn are_choked(&self) -> bool {
+        self.are_jammed() || self.lower_quartile(|it| it.is_choked.into()) > 0.0
+    }
+
+    /// Takes a train of so many `probes`, whatever it was that `lost` some.
+    pub fn note_train(&mut self, now: Time, probes: usize, lost: usize) {
+        let weight = (4.0 * probes as f32 / WINDOWS[0]).max(0.03);
+        self.unechoed += weight * (lost as f32 / probes as f32 - self.unechoed);
+        if self.unechoed > CHOKING_LOSS && self.others.values().all(|it| it.0.is_choked) {
+            self.jammed_at = Some(now);
+        }
     }
 
     pub fn lose_any(&self) -> bool {
@@ -200,7 +231,7 @@ impl Siblings {
 
     /// Whether their echoes are likely to be sparse too.
     pub fn lose_heavily(&self) -> bool {
-        self.begin_to_lose() || self.usual_loss(0) > HEAVY_LOSS
+        self.are_jammed() || self.begin_to_lose() || self.usual_loss(0) > HEAVY_LOSS
     }
 
     pub fn note_uncounted_loss(&mut self, now: Time) {
@@ -262,12 +293,12 @@ impl Siblings {
         self.asks |= 1 << kind;
     }
 
-    /// What to tell the others, if this NIC's losses have changed.
+    /// What to tell the others, if this NIC's losses have changed or it has `spent` of their budget.
     pub fn poll_report(
         &mut self,
         now: Time,
         own: Rank,
-        base: Duration,
+        [base, spent]: [Duration; 2],
     ) -> Option<[u8; LIVENESS_CHECK_BYTES]> {
         let kept =
             (-(now - std::mem::replace(&mut self.aged_at, now)).div_duration_f32(MEMORY)).exp();
@@ -283,9 +314,13 @@ impl Siblings {
         let is_unsure = (self.uncounted.as_ref())
             .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
         let base_bits = (u128::BITS - base.as_micros().leading_zeros()) as u8;
-        let is_choked = self.backoff.is_choked();
+        self.unechoed *= kept;
+        let is_choked = self.unechoed > CHOKING_LOSS;
+        let cost = self.cost.as_micros().try_into().unwrap_or(u16::MAX);
         if !std::mem::take(&mut self.is_owed)
             && is_choked == self.told.is_choked
+            && spent.is_zero()
+            && cost.abs_diff(self.told.cost) <= self.told.cost / 4
             && self.payload == self.told.payload
             && self.asks == 0
             && base_bits == self.told.base_bits
@@ -297,44 +332,52 @@ impl Siblings {
             return None;
         }
         let Self { width, payload, .. } = *self;
-        self.told = Report { rates, delay, base_bits, width, is_unsure, is_choked, payload };
+        self.told = Report { rates, delay, base_bits, width, is_unsure, is_choked, payload, cost };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u16_le(own as u16);
-        rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
+        rates.into_iter().for_each(|rate| out.put_uint_le((rate * 1e6) as u64, 3));
         let flags = (u8::from(is_unsure) * UNSURE) | (u8::from(is_choked) * CHOKED);
         out.put_u8(std::mem::take(&mut self.asks) | (self.width as u8) << WIDTH_SHIFT | flags);
         out.put_u16_le(delay);
         out.put_u8(base_bits);
         out.put_u8(payload as u8);
+        out.put_u16_le(cost);
+        out.put_u16_le(spent.div_duration_f32(DELAY_UNIT).round() as u16);
         Some(bytes)
     }
 
-    /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
-    pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES], map: &NicMap) -> Option<u8> {
+    /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each,
+    /// and what it has spent.
+    pub fn handle_report(
+        &mut self,
+        bytes: [u8; LIVENESS_CHECK_BYTES],
+        map: &NicMap,
+    ) -> Option<(u8, Duration)> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
         let teller = rest.get_u16_le().into();
         let nic = nic_of(map, teller)?;
-        let (Report { rates, delay, base_bits, width, is_unsure, is_choked, payload }, _) =
+        let (Report { rates, delay, base_bits, width, is_unsure, is_choked, payload, cost }, _) =
             self.others.get_mut(&nic)?;
         if teller == nic {
             self.stand_ins.remove(&nic);
         } else {
             self.is_owed |= self.stand_ins.insert(nic, teller) != Some(teller);
         }
-        rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
+        rates.fill_with(|| rest.get_uint_le(3) as f32 / 1e6);
         let asks = rest.get_u8();
         *width = Width::ALL[usize::from(asks >> WIDTH_SHIFT)];
         *is_choked = asks & CHOKED != 0;
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
         *payload = Record::ALL.get(usize::from(rest.get_u8())).copied().unwrap_or_default();
+        *cost = rest.get_u16_le();
         if self.is_network_lossy() && self.usual_loss(0) == 0.0 {
             // What they lost was some reflector's doing, and has been forgotten with it.
             self.lossy = Range::default();
         } else if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }
-        Some(asks & (UNSURE - 1))
+        Some((asks & (UNSURE - 1), DELAY_UNIT * rest.get_u16_le().into()))
     }
 }
 

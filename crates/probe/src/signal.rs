@@ -34,6 +34,9 @@ pub(crate) const SMALL_BYTES: usize = 32;
 /// So many probes of ballast weigh as much as one of full size.
 pub(crate) const BALLAST_PARTS: usize = 8;
 
+/// The body of a small probe that is padded, to show whether its bottleneck pays by the byte.
+const PADDED_BYTES: usize = 256;
+
 /// Real faults may drop frames of one size only, so each size is tried apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Size {
@@ -94,7 +97,7 @@ pub(crate) struct Probe {
     pub incarnation: u32,
     pub number: u32,
     pub size: Size,
-    /// Whether it has only one of [`BALLAST_PARTS`] of that size.
+    /// Whether it has only one of [`BALLAST_PARTS`] of full size or, if it is small, [`PADDED_BYTES`].
     pub is_ballast: bool,
     /// Whether that size is [`CUT_BYTES`] at most.
     pub is_cut: bool,
@@ -171,6 +174,7 @@ impl Signal {
         match probe.size == Size::Full && covers(probe.focus, way) {
             true if probe.is_ballast => full_bytes / BALLAST_PARTS,
             true => full_bytes,
+            false if probe.is_ballast && probe.size == Size::Small => PADDED_BYTES.min(full_bytes),
             false => 0,
         }
     }

@@ -60,6 +60,8 @@ pub(crate) struct EchoTimeout {
     pub scope: Scope,
     /// How far behind the hosts are, on all of this server's links.
     pub host_delay: Duration,
+    /// Whether probes are so dear that none goes for a silence which queues may explain.
+    pub is_patient: bool,
     pub checks: Checks,
     round_trip: Duration,
     /// On a link of known rate, the time that a full queue takes to drain, and one frame to leave.
@@ -109,6 +111,11 @@ impl EchoTimeout {
             (self.alarm_at, self.round_at) = (Some(alarm_at), alarm_at);
             self.began_at = now;
         }
+    }
+
+    /// Has the probes that were sent `now` begin no silence.
+    pub fn withdraw_probe(&mut self, now: Time) {
+        self.alarm_at.take_if(|_| self.began_at == now);
     }
 
     /// Ends the silence, with an echo that took `round_trip` on a path that takes at least `base`. Says whether the
@@ -216,22 +223,27 @@ impl EchoTimeout {
     }
 
     /// If probes are due, returns the round's number, and the reflector if only a single probe is.
+    /// The budget allows one of those in each `single`, and a `round` so often.
     pub fn poll(
         &mut self,
         now: Time,
         lateness: Duration,
-        price: u32,
+        [single, round]: [Duration; 2],
     ) -> Option<(usize, Option<Rank>)> {
         self.note_stall(now, lateness);
         if now < self.next_wake() {
+            return None;
+        }
+        if self.is_patient && !self.is_unexplained(now) {
+            (self.round_at, self.queue_probe_at) = (now + 2 * INTERVAL, None);
             return None;
         }
         let frame_time = self.drain_times.unwrap_or_default()[1];
         let has_control = now < self.checks.answered_at.max(self.drained_at) + GRACE / 2
             || self.drain_times.is_some();
         let interval = match self.is_pressing(now) && has_control {
-            true => frame_time.max(LEAST_QUEUE_PROBE_INTERVAL) * price,
-            false => INTERVAL,
+            true => frame_time.max(LEAST_QUEUE_PROBE_INTERVAL).max(single),
+            false => INTERVAL.max(single),
         };
         self.queue_probe_at =
             self.queue_probe_at.filter(|_| self.rounds < HURRIED_ROUNDS).map(|_| now + interval);
@@ -246,7 +258,11 @@ impl EchoTimeout {
             let least = if self.rounds < HURRIED_ROUNDS { least } else { most };
             // Hosts that have fallen behind never catch up if their silence draws more probes.
             let most = most.max(self.stalls.worst(now) / ROUNDS_IN_FLIGHT);
-            self.round_at = now + (self.awaited(now) / ROUNDS_IN_FLIGHT).clamp(least, most);
+            let wait = match self.is_patient && self.sightings.is_empty() {
+                true => self.awaited(now).min(stalls::LONGEST).max(least),
+                false => (self.awaited(now) / ROUNDS_IN_FLIGHT).clamp(least, most),
+            };
+            self.round_at = now + wait.max(round);
         }
         let only = self.trickle.map(|it| it.0).or(self.sightings.last().map(|it| it.reflector));
         Some((self.rounds, only.filter(|_| !is_whole)))

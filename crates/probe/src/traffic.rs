@@ -19,7 +19,7 @@ const MOST: f32 = 3.0;
 /// A loss of large frames is outweighed by this many frames, so such losses add up only above 0.25%.
 const FRAMES_PER_LOSS: u64 = 400;
 /// A case of this height is a doubt, however many frames are to come.
-const TO_DOUBT: u32 = 2;
+pub(crate) const TO_DOUBT: u32 = 2;
 /// A loss has a round's frames to make up for it, which another thread reports a round later.
 pub(crate) const PATIENCE: Duration = ROUND.saturating_mul(2);
 

@@ -3,7 +3,7 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod support;
 
-use support::{DIRECT, Fault, Job, MS, down, up};
+use support::{DIRECT, Fault, Job, MS, Nic, down, up};
 
 /// A job at work, in which agents watch the links of these ranks.
 fn job(seed: u64, is_watched: impl Fn(usize) -> bool) -> Job {
@@ -25,11 +25,26 @@ fn most_sent(job: &mut Job) -> usize {
 #[test]
 fn it_gets_only_heartbeats_until_its_agents_stop() {
     let mut job = job(1, |_| true);
+    job.run(200 * MS);
     let sent = most_sent(&mut job);
     assert!((5..=60).contains(&sent), "{sent}");
     job.star.hosts.iter_mut().for_each(|it| it.prober.set_watched(false));
     assert!(most_sent(&mut job) > 10 * sent);
     assert_eq!(job.verdicts, []);
+}
+
+#[test]
+fn neither_a_healthy_loss_nor_a_peer_that_stalls_brings_trains() {
+    let mut job = job(1, |_| true);
+    most_sent(&mut job);
+    job.star.hosts.iter_mut().for_each(|it| it.probed_at.clear());
+    job.star.faults.fill(down(2e-5));
+    for stall in 0..8 {
+        job.star.faults[2 * stall % 8 + 1].paused_until = job.star.now + 130 * MS;
+        job.run(250 * MS);
+    }
+    let trains = |it: &Nic| it.probed_at.windows(32).filter(|it| it[0] == it[31]).count();
+    assert_eq!(job.star.hosts.iter().map(trains).sum::<usize>(), 0);
 }
 
 #[test]

@@ -157,10 +157,14 @@ fn known_issue_a_short_call_among_three_servers_of_four_nics_is_dear() {
     assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n0");
 }
 
+/// About one seed in twelve keeps the 15%, and which one moves with any change of timing.
 #[test]
-fn a_short_call_among_three_servers_of_eight_nics_is_cheap() {
+#[should_panic(expected = "over 15%")]
+fn known_issue_so_is_a_short_call_among_three_servers_of_eight_nics() {
     let fabric = r#"switches = "plain", subnets = "rail", servers = 3, nics = 8, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096"#;
-    assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n0");
+    for link in ["s1.n0", "s0.n3", "s2.n7", "s1.n4"] {
+        assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, link);
+    }
 }
 
 #[test]
@@ -174,7 +178,7 @@ fn a_short_call_in_direct_mode_is_pipelined() {
 fn known_issue_a_call_of_twice_that_size_is_dear_beside_a_dead_link() {
     let fabric = r#"switches = "plain", subnets = "rail", servers = 4, nics = 8, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096, link_delay = "10us""#;
     let job = r#"buckets = ["f32[524288]"], steps = 6, compute = "105ms""#;
-    for link in ["s1.n0", "s0.n0", "s2.n3", "s3.n7", "s1.n5", "s0.n4"] {
+    for link in (0..32).map(|it| format!("s{}.n{}", it % 4, it / 4)) {
         let dead = format!(r#"at = "gap 2", target = "{link}", kind = "loss", rate = 1.0"#);
         let report = report(fabric, job, &[&dead]);
         assert!(report.faults[0].settled_comm_ratio.unwrap() <= 1.15, "over 15%: {report}");

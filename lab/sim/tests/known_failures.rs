@@ -8,10 +8,11 @@ use graywire_sim::campaign::{self, Family};
 
 /// `graywire campaign --speed --seeds 0..999` lists them. In the first, the only spine is dead, so one server can
 /// neither hear the verdict nor send anything into the link. In the second, hosts alone face a gray uplink.
+/// In the third, a link loses in bursts while all of the others lose more.
 #[test]
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
-    let links = [(121, "s1.n1"), (301, "leaf1-spine1")];
+    let links = [(121, "s1.n1"), (301, "leaf1-spine1"), (751, "s2.n0")];
     assert_eq!(misses, links.map(|(seed, it)| (seed, format!("{it} was never routed around"))));
 }
 

@@ -39,9 +39,7 @@ fn probes_do_not_keep_a_shared_queue_full() {
     }
 }
 
-/// The first trains leave before any echo has shown the queue.
 #[test]
-#[should_panic(expected = "the job is starved")]
-fn known_issue_the_first_probes_fill_a_shared_queue_of_seconds() {
+fn the_first_probes_do_not_fill_a_shared_queue_of_seconds() {
     assert_steps(32, 100_000);
 }

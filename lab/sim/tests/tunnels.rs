@@ -96,14 +96,12 @@ fn known_issue_detection_slows_a_step_at_3000_packets_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "it costs too much")]
-fn known_issue_detection_slows_a_step_at_10000_packets_a_second() {
+fn detection_is_cheap_at_10000_packets_a_second() {
     assert_detection_is_cheap(10_000);
 }
 
 #[test]
-#[should_panic(expected = "it costs too much")]
-fn known_issue_detection_slows_a_step_at_30000_packets_a_second() {
+fn detection_is_cheap_at_30000_packets_a_second() {
     assert_detection_is_cheap(30_000);
 }
 

@@ -31,8 +31,8 @@ const SPARED_LOSSES: f32 = 4.0;
 impl Judge {
     /// Acts on a round's payload. Where large probes are `dear` they could show little more than it
     /// does, so they look only for a heavy loss.
-    pub fn review_payload(&mut self, now: Time, are_dear: bool) {
-        self.are_large_dear = are_dear;
+    pub fn review_payload(&mut self, now: Time) {
+        let are_dear = self.are_large_dear();
         let has_overflowed = self.sessions.iter().any(|it| it.has_overflowed(now));
         let queues_mark = self.sessions.iter().all(|it| it.queues_mark);
         let height = if queues_mark { TO_FAIL_AMID_MARKS } else { TO_FAIL };
@@ -55,7 +55,7 @@ impl Judge {
             let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
             let Some(loss_ppm) = loss_ppm else { continue };
             if let Some(test) = &mut self.tests[2 + small] {
-                self.allowance.note_evidence(now, Size::Full);
+                self.allowance.note_evidence(now);
                 test.is_backed = true;
             }
             if let Some(kind) = self.borne_out([way, small], loss_ppm, are_dear) {

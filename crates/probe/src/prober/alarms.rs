@@ -18,7 +18,9 @@ const BYSTANDER_ROUND: usize = 6;
 impl Prober {
     /// Takes what another prober of this server gave out by [`poll_local`](Self::poll_local).
     pub fn handle_local(&mut self, now: Time, bytes: [u8; LIVENESS_CHECK_BYTES]) {
-        if let Some(kinds) = self.judge.siblings.handle_report(bytes, &self.map) {
+        if let Some((kinds, spent)) = self.judge.siblings.handle_report(bytes, &self.map) {
+            self.judge.budget.charge(spent);
+            self.judge.budget.gauge.usual = self.judge.siblings.usual_cost();
             self.judge.open_controls(now, kinds);
             self.judge.reconsider(now);
             if !self.is_on_duty() && self.judge.has_work() {
@@ -42,8 +44,10 @@ impl Prober {
             && let Some(session) = self.judge.sessions.iter().find(|it| it.nic == check.reflector)
         {
             silence.checks.note_answer(now, &check);
-            if !self.is_jammed() && self.silences[scope].handle_answer(now, &check, session.server)
-            {
+            // Checks cross other links, so if most are lost then so may the probes be, by no fault of this one.
+            let is_jammed = self.config.rate.is_none()
+                && (silence.checks.are_mostly_lost() || self.judge.siblings.are_jammed());
+            if !is_jammed && silence.handle_answer(now, &check, session.server) {
                 self.judge.fail(Finding::dead(Symptom::Silent, Direction::Both));
             }
         }
@@ -53,8 +57,8 @@ impl Prober {
     pub(super) fn run_alarms(&mut self, now: Time, lateness: Duration) {
         let (asker, incarnation) = (self.config.rank, self.config.incarnation);
         for index in 0..self.silences.len() {
-            let Some((round, only)) = self.silences[index].poll(now, lateness, self.budget.price())
-            else {
+            let pace = self.judge.budget.pace_of_silence();
+            let Some((round, only)) = self.silences[index].poll(now, lateness, pace) else {
                 continue;
             };
             let (scope, count) = (self.silences[index].scope, self.judge.sessions.len());
@@ -86,6 +90,7 @@ impl Prober {
                     1,
                     round as u8,
                 );
+                self.judge.budget.spend(Size::Small, 1);
                 let Session { nic: reflector, is_excluded, is_last_resort, .. } =
                     self.judge.sessions[target];
                 // The silence of one that may have no route says nothing.
@@ -107,10 +112,12 @@ impl Prober {
                         sent: now,
                     };
                     self.silences[index].checks.note_sent(&check);
+                    self.judge.budget.spend(Size::Small, 1);
                     self.forward(check);
                 }
             }
         }
+        self.tell_spending(now);
     }
 
     fn forward(&mut self, check: LivenessCheck) {

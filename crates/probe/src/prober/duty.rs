@@ -172,14 +172,12 @@ impl Prober {
 
     pub(super) fn note_clue(&mut self, now: Time, clue: Clue) {
         if let Clue::Payload { counts, .. } = clue {
+            self.judge.budget.earn(counts.frames);
             self.judge.allowance.note_payload(now, counts.frames);
         }
         match clue {
             _ if !self.is_on_duty() => self.clues.add(clue),
-            Clue::Hint { direction, size } => {
-                self.suspect(now, size, direction);
-                self.judge.mark_warned(size, direction);
-            }
+            Clue::Hint { direction, size } => self.suspect(now, size, direction),
             Clue::Payload { server, direction, counts } => {
                 let counts = self.disorders[way_of(direction)].settle(now, server.into(), counts);
                 self.weigh_payload(now, server, direction, counts);

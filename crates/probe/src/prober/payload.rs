@@ -13,7 +13,7 @@ use super::duty::Clue;
 use crate::signal::{Size, WAYS, covers, way_of};
 use crate::targets::Scope;
 use crate::tolerance::{EXCESS, MANAGED_QUEUE, ROUND, TO_PASS};
-use crate::traffic::{PATIENCE, Record};
+use crate::traffic::{PATIENCE, Record, TO_DOUBT};
 
 /// A loss of less payload is no reason for full-size probes.
 const LEAST_LARGE_BYTES: u32 = 256;
@@ -26,11 +26,6 @@ impl Prober {
         if sent > 0 {
             self.note_work(now);
         }
-        // A peer that is paused or slow to call holds up payload too, but then none is acknowledged.
-        let is_moving = self.acknowledged_at.is_some_and(|at| now - at < ROUND);
-        let has_backlog = transport.backlog_bytes() > 0
-            || !transport.is_drained() && transport.has_standing_queue();
-        self.activity.note_backlog(now, has_backlog, is_moving);
         let is_due = now >= self.judge.traffic.ticked_at + ROUND;
         while (is_due || transport.tally().has_losses())
             && let Some(path) = transport.tally().poll()
@@ -89,12 +84,15 @@ impl Prober {
         let is_in_doubt = way.add(now, server, counts, size, has_queued);
         if was_open && !way.ledger.is_open() && self.config.rate.is_none() {
             self.judge.drop_suspicion(Size::Full, direction);
+            if self.judge.budget.is_scarce() {
+                self.judge.drop_suspicion(Size::Small, direction);
+            }
         }
         let control = self.judge.siblings.usual_payload();
         if counts.runs > counts.long_runs && control != Record::Losing {
             self.judge.allowance.note_payload_loss(now);
             if control == Record::Clean && self.judge.traffic.is_alarming(direction, 2) {
-                Size::BOTH.into_iter().for_each(|it| self.judge.allowance.note_evidence(now, it));
+                self.judge.allowance.note_evidence(now);
             }
         }
         if is_in_doubt {
@@ -112,7 +110,7 @@ impl Prober {
         for (size, direction) in self.judge.traffic.tick(now).into_iter().zip(WAYS) {
             size.into_iter().for_each(|size| self.doubt(now, size, direction));
         }
-        self.judge.review_payload(now, self.budget.has_dear_large());
+        self.judge.review_payload(now);
         let record = self.judge.traffic.record();
         if std::mem::replace(&mut self.judge.siblings.payload, record) != record {
             self.tell_siblings(now);
@@ -121,17 +119,21 @@ impl Prober {
 
     /// Opens the tests that a loss of payload of this `size` calls for.
     fn doubt(&mut self, now: Time, size: Size, direction: Direction) {
-        // Background probes are small, so the ration goes first to what only large ones can find.
+        // Background probes are small, so a test goes first to what only large ones can find.
         // On a link of known rate they wait for a pause, in which several reflectors need them all.
         let (judge, is_large) = (&self.judge, size == Size::Full);
         let way = &judge.traffic.ways[way_of(direction)];
+        // Agents would show a gray cable, so a lone loss is not worth thousands of probes.
+        if self.activity.is_watched && way.ledger.height() < TO_DOUBT {
+            return;
+        }
         let is_spared = match self.config.rate {
             Some(_) => judge.is_routine(now, Size::Small),
             None => way.probes[Size::Small as usize] * EXCESS >= TO_PASS / 2.0,
         };
         let is_worth_large = match self.config.rate {
             Some(_) => !judge.has_loopback() && !judge.is_routine(now, size),
-            None => way.ledger.is_shared() && (is_spared || !self.budget.has_dear_large()),
+            None => way.ledger.is_shared() && (is_spared || !judge.are_large_dear()),
         };
         if judge.traffic.loses_large(direction) || is_large && is_worth_large {
             self.suspect(now, Size::Full, direction);
@@ -147,18 +149,20 @@ impl Prober {
     /// stand in for probes, since [`handle_hidden_loss`](Self::handle_hidden_loss) would tell of their loss.
     pub fn handle_hidden_payload(&mut self, now: Time, direction: Direction, packets: u64) {
         self.activity.note_hidden_payload(now, direction, packets);
-        self.judge.allowance.note_payload(now, packets.try_into().unwrap_or(u32::MAX));
+        let frames = packets.try_into().unwrap_or(u32::MAX);
+        self.judge.budget.earn(frames);
+        self.judge.allowance.note_payload(now, frames);
         self.note_work(now);
     }
 
     /// Learns how much of a processor's time each frame of a train has taken to send.
     pub fn handle_sending_time(&mut self, each: Duration) {
-        self.budget.measure_sending(each);
+        self.judge.budget.gauge.measure_sending(each);
     }
 
     /// Learns how many cores the process could use without taking them from other work.
     pub fn handle_spare_cores(&mut self, now: Time, cores: f32) {
-        self.budget.room = self.activity.note_spare_cores(cores);
+        self.judge.budget.room = self.activity.note_spare_cores(cores);
         if !self.activity.is_resting(now) {
             self.resume_rounds(now + ROUND);
         }

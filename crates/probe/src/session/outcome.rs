@@ -22,6 +22,7 @@ use super::{
     BALLASTED_TRAIN, EMPTY_QUEUE, Location, MOST_TRAINS, MS, Reply, SHORT_TRAIN, Session, Train,
     way_of_loss,
 };
+use crate::gauge::{Round, Timing};
 use crate::signal::{Size, WAYS, covers};
 use crate::tolerance::MANAGED_QUEUE;
 
@@ -31,7 +32,7 @@ const SPARED: u32 = 4;
 /// `CROWD` (and over `RUN`, if they are small), or a run of `RUN` at its end or after a delay.
 const CROWD: usize = 6;
 pub(super) const RUN: usize = 3;
-pub(crate) const CONGESTED_FOR: Duration = Duration::from_millis(500);
+const CONGESTED_FOR: Duration = Duration::from_millis(500);
 
 /// Probes that tried one direction, how many were lost, and in how many runs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,8 +55,8 @@ pub(crate) struct Outcome {
     pub size: Size,
     pub focus: Direction,
     pub length: usize,
-    /// How many of its probes had no echo, unless they were scattered as a wire's losses are.
-    pub dropped: usize,
+    /// How many of its small probes had no echo.
+    pub lost: usize,
     /// For each of [`WAYS`]. A loopback's losses all count as the first's.
     pub counts: [Counts; 2],
     /// The least time that any of its probes spent in queues that do not mark, if any was echoed.
@@ -68,6 +69,7 @@ pub(crate) struct Outcome {
     pub came_whole: bool,
     /// The time between its echoes, which is what a probe costs the slowest wire or processor on its way.
     pub spacing: Option<Duration>,
+    pub round: Option<Round>,
 }
 
 impl Train {
@@ -95,6 +97,37 @@ impl Train {
     fn spares_small(&self) -> bool {
         let large = self.large();
         self.replies.iter().enumerate().all(|(place, it)| it.is_some() || large.contains(&place))
+    }
+
+    /// The time between its echoes, and what else they show if it was timed.
+    fn measure(&self, echoed: &[(usize, Reply)]) -> Option<(Duration, Option<Round>)> {
+        let ((_, first), (_, last)) = (echoed.first()?, echoed.last()?);
+        let probes = match self.size {
+            Size::Small => echoed.len(),
+            Size::Full => self.spares_small().then_some(self.replies.len())?,
+        };
+        let gaps = (probes >= 6).then(|| probes as u32 - 1)?;
+        let mut spacing = last.round_trip.saturating_sub(first.round_trip) / gaps;
+        let mut is_by_bytes = false;
+        if self.timing == Some(Timing::Padded) {
+            // A frame of payload may come between any two, so the median counts.
+            let median = |half: &[(usize, Reply)]| {
+                let gaps =
+                    half.windows(2).map(|it| it[1].1.round_trip.saturating_sub(it[0].1.round_trip));
+                let mut gaps = Vec::from_iter(gaps);
+                gaps.sort_unstable();
+                gaps.get(gaps.len() / 2).copied()
+            };
+            let (padded, plain) =
+                echoed.split_at(echoed.partition_point(|it| 2 * it.0 < self.replies.len()));
+            if let Some((_, plain)) =
+                median(padded).zip(median(plain)).filter(|it| it.0 > 2 * it.1 && !it.1.is_zero())
+            {
+                (spacing, is_by_bytes) = (plain, true);
+            }
+        }
+        let round = |timing| Round { timing, took: last.round_trip, echoes: gaps + 1, is_by_bytes };
+        Some((spacing, self.timing.map(round)))
     }
 
     /// Whether its losses are many and spread from its first half on, as a wire's are. A full
@@ -219,14 +252,12 @@ impl Session {
             let place = train.replies.iter().rposition(Option::is_none);
             self.crowded_out = place.map(|it| train.first.wrapping_add(it as u32));
         }
-        let spread = echoed.first().zip(echoed.last()).filter(|_| spares_small && length >= 6);
-        let spread =
-            spread.map(|(first, last)| last.1.round_trip.saturating_sub(first.1.round_trip));
+        let (spacing, round) = train.measure(&echoed).unzip();
         Some(Outcome {
             size: *size,
             focus: *focus,
             length,
-            dropped: if train.has_scattered_losses() || spares_small { 0 } else { lost },
+            lost: if spares_small { 0 } else { lost },
             counts,
             delay: least_delay.map(|it| if self.queues_mark { Duration::ZERO } else { it }),
             is_unexplained,
@@ -234,7 +265,8 @@ impl Session {
             came_whole: *focus == Direction::Both
                 && echoed.len() >= 2 * SHORT_TRAIN
                 && echoed.iter().filter(|it| it.1.is_first).count() == 1,
-            spacing: spread.map(|spread| spread / (length as u32 - 1)),
+            spacing,
+            round: round.flatten(),
         })
     }
 
@@ -294,13 +326,14 @@ impl Session {
             size: Size::Full,
             focus: train.focus,
             length: BALLASTED_TRAIN,
-            dropped: 0,
+            lost: 0,
             counts,
             delay: None,
             is_unexplained: has_lost && counts.iter().all(|it| it.lost == 0.0),
             shows_congestion: had_ballast && self.lone_losses.is_none(),
             came_whole: false,
             spacing: None,
+            round: None,
         }
     }
 }

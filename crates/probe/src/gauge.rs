@@ -1,0 +1,201 @@
+//! Measures what a probe costs at its bottleneck, alone and when all who share that bottleneck probe.
+//!
+//! The first is how far apart a train's echoes come (packet-train dispersion: Dovrolis, Ramanathan and
+//! Moore, 2004). The second takes no message between the NICs or their servers. Their rounds fall on
+//! multiples of one interval, so their trains leave together, and a bottleneck that they share makes
+//! each wait for the others. The time until a train's last echo is thus its NIC's part of the whole.
+//!
+//! That shows only in a pause of the job. Until there has been one, the guess is that a wire is one
+//! link's, and that a processor serves at least all of a server's. A wire takes longer over a padded probe.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use graywire_wire::Rate;
+
+use crate::signal::{SMALL_BYTES, Size};
+
+/// No kernel takes less to send a datagram and to receive its echo.
+const LEAST_COST: Duration = Duration::from_micros(5);
+/// Each estimate is made from so many trains.
+const SAMPLES: usize = 7;
+/// A train that waited for longer than those of so many servers would take has met something else.
+const MOST_SERVERS: u32 = 8;
+
+/// How a train that leaves with those of the other NICs measures the path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Timing {
+    /// In a pause of the job.
+    Quiet,
+    /// At the start or beside payload, with its first half padded.
+    Padded,
+}
+
+/// What such a train showed.
+#[derive(Clone, Copy)]
+pub(crate) struct Round {
+    pub timing: Timing,
+    /// The round trip of the last of its `echoes`.
+    pub took: Duration,
+    pub echoes: u32,
+    /// Whether the padded ones came far further apart.
+    pub is_by_bytes: bool,
+}
+
+#[derive(Clone, Default)]
+struct Samples(VecDeque<f32>);
+
+impl Samples {
+    fn add(&mut self, sample: f32) {
+        self.0.drain(..self.0.len() / SAMPLES);
+        self.0.push_back(sample);
+    }
+
+    /// The sample that this `part` of them is below.
+    fn quantile(&self, part: f32) -> Option<f32> {
+        let mut sorted = Vec::from(self.0.clone());
+        sorted.sort_by(f32::total_cmp);
+        sorted.get((sorted.len() as f32 * part) as usize).copied()
+    }
+}
+
+pub(crate) struct Gauge {
+    /// What a probe of each size takes alone.
+    pub costs: [Duration; 2],
+    /// The processor's time that sending one has lately taken.
+    pub sending: Duration,
+    /// How many NICs the server has.
+    pub links: u32,
+    /// Whether the link's rate is known. It then shares no bottleneck, and nothing is measured.
+    pub is_known: bool,
+    /// The median of what the server's NICs have found for [`own`](Self::own).
+    pub usual: Duration,
+    spacings: [Samples; 2],
+    /// The spacing of small probes, however short.
+    spacing: Duration,
+    /// How many times that cost rounds have taken, for each [`Timing`].
+    waits: [Samples; 2],
+    /// How many NICs each padded train has suggested to share the bottleneck.
+    guesses: Samples,
+    /// How many times its cost a probe takes when all send together.
+    sharers: f32,
+    /// How many small probes have the bytes of a full one.
+    small_in_full: u32,
+}
+
+impl Gauge {
+    pub fn new(rate: Option<Rate>, full_bytes: usize, links: usize) -> Self {
+        let on_wire = |rate: Rate| [SMALL_BYTES, full_bytes].map(|bytes| rate.time_for(bytes));
+        Self {
+            costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
+            sending: Duration::ZERO,
+            links: links as u32,
+            is_known: rate.is_some(),
+            usual: Duration::ZERO,
+            spacings: Default::default(),
+            spacing: Duration::ZERO,
+            waits: Default::default(),
+            guesses: Samples::default(),
+            sharers: if rate.is_some() { 1.0 } else { links as f32 },
+            small_in_full: (full_bytes / SMALL_BYTES) as u32,
+        }
+    }
+
+    /// Takes the spacing of a train's echoes. A wait for a core only ever adds to it, so the estimate is low,
+    /// and on a wire, which does not vary, the least.
+    pub fn measure(&mut self, size: Size, spacing: Duration) {
+        if self.is_known {
+            return;
+        }
+        let part = if self.is_wire() && size == Size::Small { 0.0 } else { 0.3 };
+        let samples = &mut self.spacings[size as usize];
+        samples.add(spacing.as_secs_f32());
+        let spacing = Duration::from_secs_f32(samples.quantile(part).unwrap_or_default());
+        let [small, full] = &mut self.costs;
+        match size {
+            Size::Small => (self.spacing, *small) = (spacing, spacing.max(LEAST_COST)),
+            Size::Full => *full = spacing.min(*small * self.small_in_full),
+        }
+        *full = (*full).max(*small);
+    }
+
+    /// Takes a timed train, on a path whose round trip is at least `base`.
+    pub fn measure_round(&mut self, round: Round, base: Duration) {
+        let most = self.spacing.max(self.sending) * self.links * MOST_SERVERS;
+        // The first round's queue is part of every round trip so far.
+        let base =
+            if self.is_measured() || round.timing == Timing::Quiet { base } else { Duration::ZERO };
+        let each = (round.took.saturating_sub(base) / round.echoes).min(most);
+        let wait = each.div_duration_f32(self.costs[0]).max(1.0);
+        self.waits[round.timing as usize].add(wait);
+        if round.timing == Timing::Padded {
+            self.guesses.add(if round.is_by_bytes { 1.0 } else { wait.max(self.links as f32) });
+        }
+        // The guess counts as one round, so that one lucky train does not undo it.
+        let mut quiet = self.waits[Timing::Quiet as usize].clone();
+        quiet.0.extend(self.guess().filter(|_| !self.is_settled()));
+        // A long wait on a wire is more likely for a core than for other servers.
+        let most = if self.is_wire() { self.links as f32 } else { f32::MAX };
+        self.sharers = quiet.quantile(0.5).unwrap_or(self.sharers).min(most);
+    }
+
+    /// What a small probe takes when all send together, beside the job's payload.
+    pub fn loaded(&self) -> Duration {
+        self.costs[0].mul_f32(self.waits[Timing::Padded as usize].quantile(0.5).unwrap_or(1.0))
+    }
+
+    /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor
+    /// that delivers in batches hides that time from the echoes' spacing. This is a moving average,
+    /// which one long interrupt cannot raise by much.
+    pub fn measure_sending(&mut self, each: Duration) {
+        if !self.is_known {
+            self.sending = (7 * self.sending + each.min(4 * self.sending.max(LEAST_COST))) / 8;
+        }
+    }
+
+    /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes
+    /// with an echo for another NIC's probe, and to wake for and receive a frame costs as much as
+    /// to send it.
+    pub fn idle_spacing(&self) -> Duration {
+        4 * self.sending * 20
+    }
+
+    /// The fewest probes that take as long as `most` would on a fast path, and so are worth a wake-up.
+    pub fn worthwhile(&self, most: usize) -> usize {
+        (most as f32 * LEAST_COST.div_duration_f32(self.costs[0]).min(1.0)) as usize
+    }
+
+    fn guess(&self) -> Option<f32> {
+        self.guesses.quantile(0.49)
+    }
+
+    fn is_wire(&self) -> bool {
+        self.guess() == Some(1.0)
+    }
+
+    /// Whether it no longer rests on a guess.
+    pub fn is_settled(&self) -> bool {
+        self.waits[Timing::Quiet as usize].0.len() >= 2
+    }
+
+    /// Whether any round has been timed, or none need be.
+    pub fn is_measured(&self) -> bool {
+        self.is_known || self.waits.iter().any(|it| !it.0.is_empty())
+    }
+
+    /// What a small probe takes when all send together, by this NIC's trains. Until a round has
+    /// shown otherwise, all of the server's NICs are taken to share one bottleneck.
+    pub fn own(&self) -> Duration {
+        self.costs[0].mul_f32(self.sharers)
+    }
+
+    /// The same, by the server's. One NIC may always be the first in the queue, or have a queue of its own.
+    pub fn together(&self) -> Duration {
+        if self.usual.is_zero() { self.own() } else { self.usual.max(self.costs[0]) }
+    }
+
+    /// How many NICs share this one's bottleneck, of any server.
+    pub fn sharers(&self) -> f32 {
+        self.together().div_duration_f32(self.costs[0].max(Duration::from_nanos(1))).max(1.0)
+    }
+}
