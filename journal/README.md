@@ -20,6 +20,8 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [last-runs-at-size.md](last-runs-at-size.md): the final code leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
 - [agents-at-size.md](agents-at-size.md): a rig with an agent at both ends of every cable; among 520 ranks their verdicts came in time, and the last sender was late where they took half of the cores.
+- [fewer-bytes.md](fewer-bytes.md): results cross slow links compressed. Denser partial sums and longer naps were built, and lost.
+- [busy-servers.md](busy-servers.md): a server whose processor holds the others back is spared the sums, and where a step's time goes on 64 machines.
 - [checks.md](checks.md): each independent check of the promises, and what it found.
 - [check-of-4745b510.md](check-of-4745b510.md): one whole check, promise by promise.
 - [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.

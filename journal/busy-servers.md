@@ -41,3 +41,42 @@ What the most loaded server sends for a bucket of 26 MB, as counted from the pla
 **Pieces also shrank as a healthy job grew.** Each group had its turn as root within every call, so 128 servers sent 2,032 pieces of 26 KB where 16 sent 960. Groups now take turns from call to call unless the pieces stay two thirds full, as they always did beyond about 200 servers. That is 896 pieces, and 1% more on the most loaded server.
 
 ## What it gained
+
+Each figure is one job's step of 500 MB with detection off, in seconds, and then the most that any of its four busiest machines had stolen. The jobs of a row and of its neighbour took turns on one set of machines, and no element was wrong.
+
+| | Not spared | Spared |
+|---|---|---|
+| 16 machines, with longer naps | 8.22 (26%), 8.08 (30%) | 7.50 (15%), 7.14 (11%), 7.35 (29%) |
+| 64 machines, little stolen | 11.05 (18%) | 12.37 (19%), 10.77 (15%), 10.41 (25%) |
+| 64 machines, one half stolen | 12.44 (41%), 15.27 (43%) | 12.36 (53%) |
+
+**So it gains about a fifth beside a machine that has lost half of its cores, and nothing that can be seen otherwise.** In those three jobs of 16 machines hardly anyone was spared, so that row shows mostly the noise. Among the 64, seven to nine servers were spared, the first of them after 3 s of calls, and the others sent 2.47 buffers for 2.38.
+
+In namespaces of a shared machine, which is a guide only, one server of eight was stopped for 70% of the time. It alone was spared, and later steps took 1.7 to 1.9 s for 1.8 to 2.4. A server whose link had three eighths of the others' rate was not spared.
+No job beside another tenant's traffic has had eight servers, and no job of three levels has run with a spared server.
+
+## Where the time goes now
+
+The 64 machines received 143 and 135 MB/s by bare TCP at the median, and 72 and 90 at the least. So the limit for 500 MB is 7.0 to 7.4 s.
+
+| Detection off | `7852278f` | With [fewer bytes](fewer-bytes.md) and the sparing |
+|---|--:|--:|
+| A step of 500 MB | 13.85, 13.25 s | 12.37, 10.77, 10.41, 12.36 s |
+| Over the limit | 1.9 to 2.0 | 1.4 to 1.8 |
+| The median server's payload, in buffers | 2.69 | 2.47 |
+| Its packets for each MB, as its NICs count them | 119 | 103 to 114 |
+| Its core-seconds for each GB: its ranks' own; their kernel; the tunnel | 23; 15; 25 | 20; 13; 24 |
+
+In the last of those jobs, half of the servers, 90% and the last had the first bucket after 1.45, 1.48 and 1.52 s, the middle one after 8.16, 8.17 and 8.30, and all after 12.3. The median server computed for 21% of that time, sent for 12% in its ranks' kernel and 23% in the tunnel, lost 2% to its host, and waited for 40%.
+The busiest had 53% stolen, though it was spared: it must still stage, sum and copy out its own eight ranks' buffers.
+
+What stands in the way:
+
+| Gap | The measurement |
+|---|---|
+| The busiest servers' cores | They are idle for 8 to 19% of a step in every job, and the median server for 31 to 50%. The tunnel is two fifths of the cost, and the copies and sums within a server cannot move |
+| Theft moves from machine to machine | The busiest server was another in most jobs, and it takes 3 s to find one |
+| Second copies at a busy server | In 4 of the 13 jobs the busiest sent 0.10 to 0.23 buffers twice, and only 49 to 78% of its bytes in trains. None of the three jobs with a fixed queue target of 32 ms did, and those took 9.8, 10.9 and 12.1 s |
+| Size | Nothing here has run on more than 64 servers. By the plans, each server sends 2.0 buffers in about 900 pieces up to 512 |
+
+Twice the window for all peers, with deep staging always, took 12.0 and 12.4 s. A queue target that settled eight times as slowly took 13.3. Neither was kept.

@@ -39,7 +39,7 @@ Any piece of plain floats is compressed, so an all-gather, a broadcast and an `o
 
 ## What each change gained
 
-Sixteen machines of four cores, with eight ranks and eight NICs each, summed 500 MB with detection off. Every element was checked. [One build](fewer-bytes-trial.patch) had a switch for each option, and the jobs took turns.
+Sixteen machines of four cores, with eight ranks and eight NICs each, summed 500 MB with detection off. Every element was checked. One build had a switch for each option, and the jobs took turns. [The patch](fewer-bytes-trial.patch) has the later form of those switches and counts, for `18e8607c`.
 Bare TCP gave the median machine 168 MB/s and later 110, so the limit was 6 to 9 s. **What the hosts stole changed from job to job,** so each time has the most that any of the four busiest machines lost.
 
 | | A step, s (stolen, %) | Buffers |
@@ -52,10 +52,21 @@ Bare TCP gave the median machine 168 MB/s and later 110, so the limit was 6 to 9
 | And a fixed queue target of 32 ms: **not kept** | 7.56 (26), 7.20 (25), 7.13 (17) | 2.24 |
 | And twice the window for all peers: **not kept** | 6.99 (11) | 2.24 |
 
-At equal theft, compression gains about a tenth, and deep staging about a twentieth. A rank that naps for 2 ms had only two pieces staged for it.
+At equal theft, compression gains about a tenth, and deep staging about a twentieth. A rank that naps for 2 ms had only two pieces staged for it. The product stages deeply only where naps are that long, which is where hosts stall.
+To do so on every slow link made the test of a cut of one of two servers show [R16](bugs/R16-stale-sender.md): the server that had been cut off sent new payload by an idle flow. To repeat the news as soon as the peer was heard did not mend that.
 [The longer naps](fewer-bytes-naps.patch), for `801dd0d3`, saved an eighth of the turns and no time that could be seen. A fixed target would take a deep queue from TCP on a steady network.
 
 An array's `map` and a zip of chunks had been left as calls in builds without LTO. Without them a tight sum takes 2.5 ns to make and 1.2 to read, where it took 3.9 and 2.8. With AVX2 it takes 10.3 and 3.4, for 14.1 and 5.1. The released build has LTO, and was not timed.
+
+## Elsewhere
+
+`whole_steps` in namespaces of a shared machine, which is a guide only. The builds are `7852278f` and `e2ce3d92`, in turn.
+
+| | Before | After |
+|---|---|---|
+| Four servers of four ranks at 50 MB/s: a step of 100 MB, s | 4.34, 4.54, 4.44 | 3.72, 3.90, 4.32 |
+| The largest rank's memory there, MiB | 182, 191, 184 | 183, 183, 191 |
+| Two servers of two ranks on fast links: the fourth step of 400 MB, s | 0.70, 0.58, 0.61 | 0.58, 0.61, 0.59 |
 
 ## The suspects that were cleared
 

@@ -25,6 +25,7 @@ There the faulty link now [waits before it answers](../slow-links.md#the-leak-af
 Which cuts of two servers leak moves with any change of timing, since it hangs on whether the server that is cut off has evidence enough to blame its own end. At the last count 1 seed of 12 did.
 So the known issue's test now has the carrier give the verdict, and the test beside it, which expects no leak, still passes partly by luck (BU61).
 A later search of 82 other onsets, with eight cuts each, found no leak. Nothing was changed to explain that, so the bug stays open.
+[A later trial](../fewer-bytes.md#what-each-change-gained) leaked by a flow that had been idle throughout the cut, and so sent its next piece with no probe before it.
 
 A job whose prober [stands by](../one-detector.md) for another's cannot tell a cut from a quiet link, and does not wait either.
 In direct mode a rank's sockets on NICs that other ranks monitor do not wait. No leak by them was found in 24 cuts of a rank whose own link was out. Having them wait made 36 more calls fail in 500 direct seeds, so they do not.
