@@ -110,6 +110,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [leaves-and-spines.md](leaves-and-spines.md): the rig of Linux leaves and spines, and what it has measured.
 - [uplinks.md](uplinks.md): how a switch takes a gray uplink out of ECMP, and why it cannot edit the next-hop groups itself.
 - [quiet-agent.md](quiet-agent.md): what a port's processor time goes on, and what a rest, fewer reads and one budget save.
+- [watched-links.md](watched-links.md): why ranks leave a link to its agents, what it still sends, and what an agent costs.
 - [sick-switches.md](sick-switches.md): detours while FRR catches up, 32 ports in doubt at once, and full-size probes.
 - [rigs-in-step.md](rigs-in-step.md): agents over hundreds of onsets, the lock that made uplinks late, runs among thin traffic, and large tables.
 - [link-health-next.md](link-health-next.md): the design that is still to be built, piece by piece.
