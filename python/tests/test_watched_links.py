@@ -16,9 +16,8 @@ from fabric.waiting import wait_for
 from fabric.wire import HOST_PROBE, KIND_OFFSET
 from namespaces import chance
 
-#: In a second, a link's heartbeats and echoes are about 50 frames each way at most. A rank that has
-#: no core to spare sends 160 probes of its own.
-FEW = 120
+#: The bytes of a frame that say that it is a probe and no echo, and that another went before it.
+SIGNAL, FLAGS, FOLLOWS = 14, 23, 2
 
 pytestmark = pytest.mark.skipif(
     not (namespaces.available() and routers.DAEMONS.exists() and Path("/usr/include/bpf").exists()),
@@ -42,12 +41,17 @@ class Watched(Fabric):
             f"add rule ip leaf inside {rule}",
         )
 
-    def probes_a_second(self, leaf):
-        """The probes and echoes that the first server sends to this leaf."""
-        kind, began = f"@th,{8 * (8 + KIND_OFFSET)},8", time.monotonic()
-        self.forwards(leaf, f"iifname swp0 ip protocol udp {kind} {HOST_PROBE} counter")
-        time.sleep(1)
-        return self.nodes[leaf].dropped() / (time.monotonic() - began)
+    def comes_to(self, leaf, sends_trains):
+        """Waits for a second in which the first server sends trains to this leaf, or none."""
+        kind, what, flags = (f"@th,{8 * (8 + KIND_OFFSET + it)},8" for it in (0, SIGNAL, FLAGS))
+        train = f"{kind} {HOST_PROBE} {what} 0 {flags} & {FOLLOWS} != 0"
+
+        def has_sent():
+            self.forwards(leaf, f"iifname swp0 ip protocol udp {train} counter")
+            time.sleep(1)
+            return self.nodes[leaf].dropped() > 0
+
+        wait_for(f"trains go to {leaf}: {sends_trains}", lambda: has_sent() == sends_trains)
 
 
 @pytest.fixture
@@ -58,28 +62,22 @@ def stack():
 
 def test_hosts_probe_only_the_links_that_agents_are_not_judging(stack):
     rig = Watched(stack)
-
-    def comes_to_probe(*expected):
-        def probed():
-            return tuple(rig.probes_a_second(it) > FEW for it in ("l0", "l1"))
-
-        wait_for(f"the two rails are probed: {expected}", lambda: probed() == expected)
-
-    comes_to_probe(False, False)
+    rig.comes_to("l1", sends_trains=False)
     rig.agents.processes["l1"].kill()
-    comes_to_probe(False, True)
+    rig.comes_to("l1", sends_trains=True)
+    rig.comes_to("l0", sends_trains=False)
     rig.agents.processes["s0"].send_signal(signal.SIGSTOP)
     try:
-        comes_to_probe(True, True)
+        rig.comes_to("l0", sends_trains=True)
     finally:
         rig.agents.processes["s0"].send_signal(signal.SIGCONT)
-    comes_to_probe(False, True)
+    rig.comes_to("l0", sends_trains=False)
     assert rig.job.is_sound()
 
 
 def test_hosts_leave_a_leaf_that_drops_frames_between_its_ports(stack):
     rig = Watched(stack)
-    wait_for("nothing is probed", lambda: rig.probes_a_second("l1") <= FEW)
+    rig.comes_to("l1", sends_trains=False)
     rig.forwards("l1", f"{chance(0.02)} drop")
     rail = {it.name for it in rig.shape.under("l1")}
     # The last link of a rail has nobody left to lose frames with.
