@@ -24,7 +24,7 @@ With `AGENTS=on` an agent runs at each end of each server's cables, and with `AG
 where the faults fall. Only a link that is to be struck then carries its frames one by one.
 It needs Linux 6.6. `power` cuts all of a server's cables, and leaves its agent running.
 
-With `PIN=on` under `spread`, a server's ranks and agents keep to one core of their machine. Use it with
+With `PIN=on` under `spread`, a server's ranks and agents keep to their share of the machine's cores. Use it with
 agents: beside ones that roam, steps took five times as long (journal/agents-at-size.md).
 
 With `WATCHERS=N` the events fall on servers 1 to N, and only those have agents. In a build with
@@ -101,7 +101,9 @@ class Job:
         watchers, agents = int(variables.pop("WATCHERS", 0)), variables.pop("AGENTS", None)
         pin, cores = [], sorted(os.sched_getaffinity(0))
         if variables.pop("PIN", None) == "on":
-            pin = ["taskset", "-c", str(cores[machine.args.seat % len(cores)])]
+            each = max(1, len(cores) // machine.args.seats)
+            own = (cores[(machine.args.seat * each + it) % len(cores)] for it in range(each))
+            pin = ["taskset", "-c", ",".join(map(str, own))]
         self.command = [*pin, *self.command]
         variables = {f"GRAYWIRE_{name}": it for name, it in variables.items()}
         machine.begin_job(WORLD_SIZE=str(machine.size * self.ranks_each), **variables)
@@ -348,6 +350,7 @@ def main() -> None:
     )
     parser.add_argument("--keep", type=Path, help="a folder for the events, and some logs")
     parser.add_argument("--seat", type=int, default=0, help="its place among its machine's servers")
+    parser.add_argument("--seats", type=int, default=1, help="how many servers a machine has")
     parser.add_argument("--wire", metavar="NAME@FILE", help="a shared tunnel, and its net/dev")
     parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
     parser.add_argument("--python", default="python3", help="one that has PyTorch and Graywire")
