@@ -36,13 +36,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [DP4 = HR8: An all-to-all of another size names a sound rank](DP4-an-all-to-all-of-another-size-names-a-sound-rank.md).
 - [FB9: After a cable bounces, a gray uplink is never left](FB9-after-a-cable-bounces-a-gray-uplink-is-never-left.md).
 - [FC9: `ordered` sums end a DDP with `static_graph` at its first fault](FC9-ordered-sums-end-a-static-graph.md).
-- [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
-- [FE3: A copied folder goes back to the run that was left](FE3-a-copied-folder-goes-back-to-the-run-that-was-left.md).
 - [FF4: Lifelines stay on idle rails that have died](FF4-lifelines-stay-on-idle-rails-that-have-died.md).
-- [FG1: Some of DDP's old graphs carry no mark](FG1-some-old-graphs-carry-no-mark.md).
-- [FG2: An optimizer whose step was cut short gives no template to load into](FG2-a-refused-optimizer-gives-no-template.md).
-- [FG3: A step that fails after its closure is taken twice](FG3-a-step-that-fails-after-its-closure-is-spared.md).
-- [FG4: A seed that a preloaded module draws is shared by all ranks](FG4-a-seed-that-an-import-draws-is-shared.md).
 - [GL1: A cable that is out at the start slows the job for good](GL1-a-cable-that-is-out-at-the-start-slows-the-job-for-good.md).
 - [GL2: A leaf that is off at the start hides a deaf link](GL2-a-leaf-that-is-off-at-the-start-hides-a-dead-link.md).
 - [GL3: A NIC that is listed by its address never returns](GL3-a-nic-that-is-listed-by-its-address-never-returns.md).
@@ -51,12 +45,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
 - [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md).
-- [KB11: On busy cores, a plugin's message waits for seconds with no fault](KB11-a-late-turn-earns-one-burst.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [LM1: A large job's roster outgrows the store's entry](LM1-the-roster-outgrows-the-stores-entry.md).
 - [LM2: A failure costs the square of the subgroups that have a call open](LM2-a-failure-costs-the-square-of-the-busy-groups.md).
 - [LM4: Subgroups use up a rank's descriptors](LM4-subgroups-use-up-the-descriptors.md).
 - [LM5: Ranks that finish leave a slow one fenced](LM5-ranks-that-finish-fence-a-slow-one.md).
@@ -113,12 +105,11 @@ how it was fixed, which test shows it and what the fix cost.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process or one that has a `GRAYWIRE_ATTEMPT`. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
-- [FA4: A resync that times out lets a skipping loop mix steps](FA4-a-resync-that-times-out-is-spared-the-step.md). Partly mended. A shrink's own timeout still calls for no step.
 - [FA5: One failed start ends a sweep whose ranks all start afresh](FA5-one-failed-start-ends-a-sweep-whose-ranks-start-afresh.md).
 - [FA6: A wrapper's runs go uncounted under `timeout`](FA6-a-wrappers-runs-go-uncounted-under-timeout.md).
 - [FB1: A spine that dies beside a gray uplink parts two leaves](FB1-a-spine-that-dies-beside-a-gray-uplink-parts-two-leaves.md).
 - [FB8: Behind a default route or an aggregate, a pulled cable parts two leaves](FB8-behind-a-default-route-a-pulled-cable-parts-for-good.md).
-- [FC10: A preempted run's best model is never joined](FC10-a-preempted-runs-best-model-is-never-joined.md). Partly mended. A launcher that is killed before it has joined them leaves pieces, which only a `Reader` loads.
+- [FC10: A preempted run's best model is never joined](FC10-a-preempted-runs-best-model-is-never-joined.md). Partly mended. If the launchers are killed with their watchers, or the run has a name and so no watchers, the pieces stay, and only a `Reader` loads them.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
@@ -126,9 +117,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [KB4: A fork or a failed call gives a bucket other pages than a device has registered](KB4-a-registered-bucket-gets-other-pages.md).
 - [KB9: Forked ranks abort in their first backward pass](KB9-forked-ranks-abort-in-their-first-backward-pass.md).
+- [KB11: On busy cores, a plugin's message waits for seconds with no fault](KB11-a-late-turn-earns-one-burst.md).
 - [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
 - [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
-- [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
+- [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md). Partly mended. Steps are still lost if the second host goes before the launchers have copied the pieces, under torchrun, and in a job of two hosts.
 - [KN21: Forged LLDP, or the agents' key, takes another host's link out](KN21-forged-lldp-and-the-agents-key.md). Partly mended. Forged LLDP is refused where one watcher sees both ports. The key is open.
 - [KN27: In the outside check, steps fail with no grave fault, and blame a healthy rank](KN27-steps-fail-with-no-grave-fault.md). Partly mended. The errors give the true cause. A step whose work does not fit its deadline still fails, and the check still reports it.
 - [KN31: A step that fails beside a very slow NIC names nobody](KN31-a-very-slow-nic-is-not-named.md). Partly mended. Nobody is named if only one server sends to the slow one, if the call has a root, or if only its sending is slow.
@@ -168,9 +160,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
 - [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md). Partly mended. Sources that are read through a `zip` or a list are not found, and are refused only if they change a step that had ended.
-- [TR3: A spare keeps a finished run's snapshot, and the next run resumes it](TR3-a-spare-keeps-a-finished-runs-snapshot.md). Partly mended. A job none of whose hosts has heard of the run's end still resumes it.
+- [TR3: A spare keeps a finished run's snapshot, and the next run resumes it](TR3-a-spare-keeps-a-finished-runs-snapshot.md). Partly mended. A host that cannot know that it was left behind still gives its snapshot to a job of strangers.
 - [TR8: A step that logs `$HOSTNAME` ends a named run at its first lost host](TR8-a-logged-host-name-ends-a-named-run.md). Partly mended. A step that reads a copy of the count of restarts still has a named run refused, and sends any other back to `start`.
-- [TR10: A replay saves over a later checkpoint](TR10-a-replay-saves-over-a-later-checkpoint.md). Partly mended. The replay after a fault can still do so, if the fault came within two steps of a save.
+- [TR10: A replay saves over a later checkpoint](TR10-a-replay-saves-over-a-later-checkpoint.md). Partly mended. A script that handles no signal can still do so by a clock or a file, if a fault came between a save and its snapshot.
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -296,6 +288,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CE1: Ranks that must resync join again, and sum two steps](CE1-a-second-init-escapes-a-resync.md).
 - [CE2: A destroyed subgroup's receive outlasts a recovery](CE2-a-destroyed-groups-receive-outlasts-a-recovery.md).
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
+- [CI2: a test took a future for unfinished](CI2-a-test-took-a-future-for-unfinished.md).
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
 - [CK9: A job's first save to memory is left behind on two hosts](CK9-a-first-save-to-memory-is-left-behind.md).
@@ -344,6 +337,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [FA1: After a regrowth, `.highest` is below a step that was given](FA1-the-highest-step-is-below-one-that-was-given.md).
 - [FA2: A step that comes round again passes for a constant](FA2-a-step-that-comes-round-passes-for-a-constant.md).
 - [FA3: A loop that resyncs until all agree never ends after a regrowth](FA3-a-loop-that-resyncs-until-all-agree-never-ends.md).
+- [FA4: A resync that times out lets a skipping loop mix steps](FA4-a-resync-that-times-out-is-spared-the-step.md).
 - [FB2: A leaf of many prefixes is left late](FB2-a-leaf-of-many-prefixes-is-left-late.md).
 - [FB3: A restarted zebra takes a detour for the best route](FB3-a-restarted-zebra-takes-a-detour-for-the-best-route.md).
 - [FB4: A preloaded copy of a seeded generator is seeded again in each fork](FB4-a-copy-of-a-seeded-generator-is-seeded-again.md).
@@ -365,8 +359,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [FD7: A label outlives its job if the default group is another backend's](FD7-a-label-outlives-another-backends-job.md).
 - [FD10: A copy of a half-made optimizer's state lifts the refusal](FD10-a-half-made-state-is-handed-on.md).
 - [FD11: `recover` resets another thread's FSDP2 in mid-pass](FD11-recover-resets-another-threads-fsdp2.md).
+- [FD12: A scheduler hides `PostLocalSGDOptimizer`'s step from the guard](FD12-a-scheduler-hides-a-step-from-the-guard.md).
 - [FE1: A restart asks for a checkpoint that is gone (also FE6)](FE1-a-restart-asks-for-a-checkpoint-that-is-gone.md).
 - [FE2: A checkpoint of one rank ends a Lightning run](FE2-a-checkpoint-of-one-rank-ends-a-lightning-run.md).
+- [FE3: A copied folder goes back to the run that was left](FE3-a-copied-folder-goes-back-to-the-run-that-was-left.md).
 - [FE4: A failed just-in-time checkpoint spoils the last whole one](FE4-a-failed-just-in-time-checkpoint-spoils-the-last.md).
 - [FE5: `state_of` drops a pipeline stage's optimizer](FE5-state-of-drops-a-pipeline-stages-optimizer.md).
 - [FE7: A run that stopped early trains on](FE7-a-run-that-stopped-early-trains-on.md).
@@ -377,6 +373,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [FF2: A route that is chosen by port is taken for none](FF2-a-route-by-port-is-taken-for-none.md).
 - [FF3: A connect that must find its rail takes seconds](FF3-a-connect-across-rails-takes-seconds.md).
 - [FF5: An earlier abort makes a clean exit drop its sends](FF5-an-earlier-abort-drops-a-clean-exits-sends.md).
+- [FG1: Some of DDP's old graphs carry no mark](FG1-some-old-graphs-carry-no-mark.md).
+- [FG2: An optimizer whose step was cut short gives no template to load into](FG2-a-refused-optimizer-gives-no-template.md).
+- [FG3: A step that fails after its closure is taken twice](FG3-a-step-that-fails-after-its-closure-is-spared.md).
+- [FG4: A seed that a preloaded module draws is shared by all ranks](FG4-a-seed-that-an-import-draws-is-shared.md).
 - [FL1: A send that needs a step raises `StepFailed` if a peer has begun to recover](FL1-a-send-that-needs-a-step-fails-otherwise.md).
 - [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md).
 - [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
@@ -511,6 +511,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
 - [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
 - [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
+- [LM1: A large job's roster outgrows the store's entry](LM1-the-roster-outgrows-the-stores-entry.md).
 - [LM3: Under `ulimit -d`, a failed call on a bucket aborts the healthy ranks](LM3-a-failed-call-aborts-under-ulimit-d.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
