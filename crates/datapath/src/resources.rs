@@ -26,6 +26,8 @@ impl Resources {
     /// Pieces will be made in `heap`.
     pub fn new(config: &Config, heap: Arc<dyn Heap>, neighbours: Arc<dyn Neighbours>) -> Self {
         let Config { key, policy, network, .. } = *config;
+        let (nics, processor_bound) = (config.map.nics(), network.sizes().processor_bound);
+        let nics_of = |server| nics.members_of(server).len();
         let options = Options {
             schedule: policy.schedule,
             piece_bytes: network.scale.grow(network.piece_bytes()),
@@ -33,7 +35,9 @@ impl Resources {
             window_bytes: network.scale.grow(network.window_bytes()),
             non_blocking: network.uplinks == Uplinks::NonBlocking,
             spines: network.fabric.map_or(0, |it| it.spines),
-            processor_bound: network.sizes().processor_bound,
+            processor_bound,
+            has_equal_nics: processor_bound
+                && (1..nics.servers()).all(|it| nics_of(it) == nics_of(0)),
         };
         Self { heap, neighbours, key, options, network }
     }

@@ -140,6 +140,8 @@ pub struct Options {
     pub spines: u32,
     /// Whether the limit is the processor, by what each message costs it and by its cache, and not the wire.
     pub processor_bound: bool,
+    /// Whether every server has as many NICs for the job, however many members it has.
+    pub has_equal_nics: bool,
 }
 
 /// A server that has lost some of its bandwidth.

@@ -83,6 +83,8 @@ pub(crate) struct PlanWriter<'a> {
     pub cursor: Cursor,
     /// Whether a sum over this server is left out if this member would only add more to it.
     pub holds_staged: bool,
+    /// How many channels there are and the present chunk's turn, if a small server's members take turns.
+    pub rotation: Option<(usize, usize)>,
     /// The length of the loops that have begun, whichever parts they fall in.
     iterations: usize,
 }
@@ -97,6 +99,7 @@ impl<'a> PlanWriter<'a> {
             tasks: Vec::new(),
             cursor,
             holds_staged: false,
+            rotation: None,
             iterations: 0,
         }
     }
@@ -120,10 +123,15 @@ impl<'a> PlanWriter<'a> {
         (self.tasks, (next.iterations < self.iterations).then_some(next))
     }
 
-    /// The member that handles `chunk` in `server`.
+    /// The member that handles `chunk` in `server`. Each has as many channels of its own, and they may take turns at
+    /// those that are left over.
     pub fn carrier(&self, server: u32, chunk: &Chunk) -> Member {
         let members = self.layout.members_of(server);
-        members[chunk.channel % members.len()]
+        let shift = self.rotation.map_or(0, |(channels, turn)| {
+            let left_over = channels % members.len();
+            if chunk.channel + left_over >= channels { turn * left_over } else { 0 }
+        });
+        members[(chunk.channel + shift) % members.len()]
     }
 
     /// Sums the members' input at `chunk`, and leaves the result at `keep` with `audience`. If that

@@ -18,6 +18,7 @@ fn sends(servers: u32, busy: &[u32], bytes: usize) -> Vec<(f64, usize)> {
         non_blocking: false,
         spines: 0,
         processor_bound: true,
+        has_equal_nics: false,
     };
     let layout = Arc::new(Layout::with_unknown_leaves(0..servers));
     let mut planner = Planner::new(layout, options, &[]).sparing(busy);

@@ -34,6 +34,7 @@ impl Job {
                 non_blocking: false,
                 spines: 0,
                 processor_bound: false,
+                has_equal_nics: false,
             },
             degraded: Vec::new(),
         }

@@ -22,6 +22,7 @@ fn digest() -> u64 {
             non_blocking: random.bool(),
             spines: 0,
             processor_bound: random.bool(),
+            has_equal_nics: false,
         };
         let mut degraded = Vec::new();
         let rarity = random.choice([2, servers, 1000]).unwrap();

@@ -15,6 +15,7 @@ const OPTIONS: Options = Options {
     non_blocking: false,
     spines: 0,
     processor_bound: true,
+    has_equal_nics: false,
 };
 
 /// Each task of a call of so many `kib` among ranks of four threads, with its packets.

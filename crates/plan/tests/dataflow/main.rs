@@ -122,6 +122,7 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
                     non_blocking,
                     spines: piece_bytes as u32 % 8,
                     processor_bound,
+                    has_equal_nics: processor_bound && non_blocking,
                 },
                 degraded: degraded
                     .into_iter()
@@ -253,6 +254,7 @@ const TINY_PIECES: Options = Options {
     non_blocking: true,
     spines: 0,
     processor_bound: false,
+    has_equal_nics: false,
 };
 
 #[test]
