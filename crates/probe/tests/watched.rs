@@ -71,3 +71,18 @@ fn heartbeats_find_a_silent_leaf_in_time() {
         assert_eq!(job.blamed(), [0].into());
     }
 }
+
+/// Its reflectors send it no trains, and so its own must not grow further apart to spare a processor.
+#[test]
+fn the_one_link_with_no_agent_is_still_found_in_time_in_an_idle_job() {
+    let time = |seed: u64| {
+        let mut job = Job { busy: false, ..job(seed, |rank| rank != 0) };
+        (0..40).for_each(|_| job.star.hosts[0].prober.handle_sending_time(MS / 200));
+        job.run(400 * MS);
+        let took = job.detect([down, up][seed as usize % 2](0.005));
+        assert_eq!(job.blamed(), [0].into());
+        took
+    };
+    let late = Vec::from_iter((0..200).map(time).filter(|&took| took >= 200));
+    assert!(late.len() <= 2, "{late:?}");
+}
