@@ -16,7 +16,7 @@ With two such servers spared by hand, 300 MB took 5.6, 5.8 and 5.7 s, where they
 | Delivery times | Undone before |
 | The machine's idle or stolen time | Not built. A container's `/proc` may be the host's, and a slow processor has no stolen time |
 | The share of the clock that a rank's turns take | It was 28 to 53% on the slowest server, and 10 to 20% on the median one. But a server that is always late for its calls never waits, and would seem the slowest |
-| **The time of a rank's turns for each byte of all-reduce** | Chosen. Waiting adds nothing to it, whether for a peer or for a link. A turn that loses its core is longer, so it rises faster than the load does |
+| **The time of a rank's turns for each byte of all-reduce** | Chosen. Waiting adds little to it, whether for a peer or for a link. A turn that loses its core is longer, so it rises faster than the load does |
 
 The last member of each server reports that to member 0 after each second of calls (`engine/src/group/workloads.rs`). A server is spared once it has had 1.6 times the median for two reports, if its turns take a fifth of its calls' time.
 Jobs of under eight servers, and emulated fabrics, send no report. At most a quarter of the servers are spared.

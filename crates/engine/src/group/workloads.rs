@@ -1,8 +1,8 @@
 //! Finds the servers whose processors hold the others back, so that plans can spare them the sums.
 //!
 //! One member of each server tells member 0 how much of its time a megabyte of all-reduce takes,
-//! counting only its turns. That is long on a slow machine, and on one whose cores others take. A
-//! congested or faulty link shortens no turn and lengthens none, and nor does waiting for a peer.
+//! counting only its turns. That is long on a slow machine, and on one whose cores others take. To
+//! wait for a peer or for a congested link takes no turn, and so adds little to it.
 //! See `journal/busy-servers.md`.
 
 use std::collections::BTreeMap;

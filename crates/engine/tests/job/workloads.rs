@@ -82,3 +82,21 @@ fn only_the_slowest_quarter_are_spared_and_a_far_slower_one_takes_the_quickest_p
     steps(&mut job, 10, |server| [20, 10, 35, 10, 70, 10, 10, 10][server as usize]);
     assert_eq!(spared(&job), [[0, 2], [2, 4]]);
 }
+
+#[test]
+fn a_busy_server_stays_spared_as_links_go_and_return() {
+    let mut job = Job::new(8, 2);
+    let percent = |server| if server == 5 { 40 } else { 15 };
+    steps(&mut job, 6, percent);
+    for (link, is_out, version) in [(10, true, 1), (3, true, 1), (10, false, 2), (3, false, 2)] {
+        let now = job.now;
+        job.engine(link).drain(now, link, is_out, version);
+        steps(&mut job, 2, percent);
+        let sent = steps(&mut job, 2, percent);
+        assert!(sent[5] < 2 * 4 * N as u64 * 105 / 100, "{sent:?}");
+    }
+    let count =
+        |is: fn(&Event) -> bool| job.events.iter().filter(|it| it.0 == 0 && is(&it.1)).count();
+    assert_eq!(count(|it| matches!(it, Event::Spared { .. })), 1);
+    assert_eq!(count(|it| matches!(it, Event::Replanned { .. })), 4);
+}
