@@ -20,9 +20,9 @@ use crate::neighbours::Neighbours;
 use crate::output::Output;
 use crate::strain::Strain;
 
-/// Most of the work of a rank that shares its server is for neighbours. Its turns are so many times
-/// as long, or each would pay the sockets' system calls for a single piece.
-const SHARED_TURN_FACTOR: usize = 4;
+/// Turns are so many times as long on fast links, or each would pay the sockets' system calls for a
+/// piece or two. See `journal/bound-by-processors.md`.
+const FAST_TURN_FACTOR: usize = 4;
 /// The longest nap of a rank whose links have the usual queue target.
 const USUAL_NAP: Duration = Duration::from_millis(1);
 
@@ -182,8 +182,7 @@ impl Links {
         let has_fast_links = are_fast || !config.network.has_wires;
         let has_slow_links =
             sizes.processor_bound && self.strain.is_lasting() && self.strain.is_slow();
-        let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
-        let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
+        let factor = if has_fast_links { FAST_TURN_FACTOR } else { 1 };
         Budget {
             has_fast_links,
             has_slow_links,
