@@ -249,4 +249,6 @@ The older entries use names that the code has since exchanged for the field's ow
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
 - [shared-cores.md](shared-cores.md): different ranks' workers gathered on a few cores, which made a large call half as long again; and every collective's times from 64 KiB.
 - [memory-traffic.md](memory-traffic.md): a large call is within half again of what memory allows, so hiding the copy out gains nothing; and quicker sums with AVX2.
+- [unequal-servers.md](unequal-servers.md): a small server left cores idle and gave its ranks unequal work; several workers on one thread let it have more.
+- [bound-by-processors.md](bound-by-processors.md): where a large call's time goes on each shape; longer turns for a lone rank, and huge pages that were left out.
 - [beside-the-release.md](beside-the-release.md): `f401d804`, `3da5b65a` and `4cbba83b` beside `7b8df9d9`, the first version and the rivals; large calls on 2 x 8 are 1.4 to 2.1 times as fast as they were, and most aims for speed are missed.
