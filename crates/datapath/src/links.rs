@@ -7,7 +7,7 @@ use graywire_multipath::{Board, Carrier, Multipath, MultipathConfig};
 use graywire_nic::{FrameCarrier, Monitoring, RailCarrier, Reachability, Watch};
 use graywire_sum::Packing;
 use graywire_topology::{EndpointId, NicId};
-use graywire_transport::Heap;
+use graywire_transport::{Heap, RetryWindow};
 use graywire_wire::{Rank, Time};
 
 use crate::compressor::Compressor;
@@ -81,6 +81,8 @@ impl Config {
                 Monitoring::Probes(reach, watch)
             }
         };
+        let neighbours = map.ranks().members_of(map.ranks().server_of(rank)).len();
+        let retries = RetryWindow::new(neighbours as u32, map.ranks().size());
         let carrier = |(index, &endpoint)| {
             let transport = graywire_transport::TransportConfig {
                 rank: endpoint,
@@ -99,7 +101,9 @@ impl Config {
                 repath: policy.detection == Detection::Host,
                 scale: network.scale,
             };
-            carry(index, FrameCarrier::new(transport, monitoring, map, Arc::clone(&heap), now))
+            let mut frames = FrameCarrier::new(transport, monitoring, map, Arc::clone(&heap), now);
+            frames.retry_within(&retries);
+            carry(index, frames)
         };
         let carriers = map.endpoints_of(rank).iter().enumerate().map(carrier).collect();
         let settings = MultipathConfig {

@@ -63,6 +63,15 @@ pub trait Carrier: HealthSource {
     /// Sends another carrier's [`CarrierEvent::AckCopy`] to `to`, once, or takes it if that is this endpoint.
     fn pass_ack(&mut self, _now: Time, _to: EndpointId, _copy: Bytes) {}
 
+    /// Says whether a second copy of a message may be sent now, by this carrier or another of its rank, and
+    /// counts it if so. It `is_trial` if it only measures its path, and the message is not overdue.
+    fn admit_copy(&mut self, _now: Time, _is_trial: bool) -> bool {
+        true
+    }
+
+    /// Learns that a second copy has arrived before the first.
+    fn handle_useful_copy(&mut self) {}
+
     /// Stops sending the packets whose tokens `pick` selects. They may still arrive.
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool);
 
@@ -79,6 +88,11 @@ pub trait Carrier: HealthSource {
 
     /// How long its peers have lately taken to answer, if a busy host can make that long.
     fn round_trip(&self, _now: Time) -> Duration {
+        Duration::ZERO
+    }
+
+    /// How long its rank now gives a retry to be answered. That is long if a queue seems likelier than a loss.
+    fn retry_time(&self, _now: Time) -> Duration {
         Duration::ZERO
     }
 
@@ -142,6 +156,12 @@ impl<C: Carrier + ?Sized> Carrier for Box<C> {
     fn pass_ack(&mut self, now: Time, to: EndpointId, copy: Bytes) {
         (**self).pass_ack(now, to, copy);
     }
+    fn admit_copy(&mut self, now: Time, is_trial: bool) -> bool {
+        (**self).admit_copy(now, is_trial)
+    }
+    fn handle_useful_copy(&mut self) {
+        (**self).handle_useful_copy();
+    }
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
         (**self).cancel(pick);
     }
@@ -156,6 +176,9 @@ impl<C: Carrier + ?Sized> Carrier for Box<C> {
     }
     fn round_trip(&self, now: Time) -> Duration {
         (**self).round_trip(now)
+    }
+    fn retry_time(&self, now: Time) -> Duration {
+        (**self).retry_time(now)
     }
     fn silent_since(&self, to: EndpointId) -> Option<Time> {
         (**self).silent_since(to)

@@ -457,7 +457,7 @@ impl<C: Carrier> Router<C> {
             None => self.review_at = self.review_at.min(now + self.granularity),
         }
         if let Some(path) = choice.duplicate {
-            self.add_copy(now, id, path);
+            self.offer_copy(now, id, path, true);
         }
     }
 

@@ -255,6 +255,14 @@ impl<N: Nic> Carrier for RdmaCarrier<N> {
         self.cx.frames.pass_ack(now, to, copy);
     }
 
+    fn admit_copy(&mut self, now: Time, is_trial: bool) -> bool {
+        self.cx.frames.admit_copy(now, is_trial)
+    }
+
+    fn handle_useful_copy(&mut self) {
+        self.cx.frames.handle_useful_copy();
+    }
+
     fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
         self.outlets.values_mut().for_each(|outlet| outlet.cancel(pick));
         self.cx.frames.cancel(&mut |token| !Context::<N>::is_control(token) && pick(token));
@@ -275,6 +283,10 @@ impl<N: Nic> Carrier for RdmaCarrier<N> {
 
     fn round_trip(&self, now: Time) -> Duration {
         self.cx.frames.round_trip(now)
+    }
+
+    fn retry_time(&self, now: Time) -> Duration {
+        self.cx.frames.retry_time(now)
     }
 
     fn silent_since(&self, to: EndpointId) -> Option<Time> {

@@ -13,6 +13,7 @@ use crate::mtu::PathMtu;
 use crate::outage::Outage;
 use crate::path::Firewall;
 use crate::queue_target::QueueTarget;
+use crate::retries::Retries;
 use crate::shares::CreditAllocator;
 use crate::signer::{Salted, Signer, StreamId};
 use crate::{Counters, Digests, Heap, Tally, TransportConfig, TransportEvent};
@@ -32,6 +33,7 @@ pub(crate) struct FlowContext {
     pub tally: Tally,
     pub streams: u32,
     pub backoff: Backoff,
+    pub retries: Retries,
     /// The paths that have lost large frames.
     pub mtus: BTreeMap<Rank, PathMtu>,
     /// When the kernel received the present frame, if the driver says.

@@ -16,6 +16,8 @@ pub struct Counters {
     pub frames_resent: u64,
     /// Times that a retransmission timer fired.
     pub timeouts: u64,
+    /// What it sent on its own account: the repeats after those timeouts, checks of paths, and second copies.
+    pub own_packets: u64,
     /// Frames dropped as duplicate, stale or out of order.
     pub frames_discarded: u64,
     /// Frames dropped as malformed or not authentic.
@@ -36,6 +38,7 @@ impl std::iter::Sum for Counters {
             frames_sent: a.frames_sent + b.frames_sent,
             frames_resent: a.frames_resent + b.frames_resent,
             timeouts: a.timeouts + b.timeouts,
+            own_packets: a.own_packets + b.own_packets,
             frames_discarded: a.frames_discarded + b.frames_discarded,
             frames_rejected: a.frames_rejected + b.frames_rejected,
             rdma_bytes_sent: a.rdma_bytes_sent + b.rdma_bytes_sent,

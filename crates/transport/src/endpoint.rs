@@ -25,6 +25,7 @@ use crate::held::DelayedAcks;
 use crate::outage::Reticence;
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::Receiver;
+use crate::retries::{Kind, QUEUED_KINDS, Retries, RetryWindow};
 use crate::sender::Sender;
 use crate::shares::CreditAllocator;
 use crate::signer::Signer;
@@ -67,6 +68,7 @@ impl Endpoint {
                 tally: Tally::default(),
                 streams: 0,
                 backoff: Backoff::new(&config),
+                retries: Retries::new(config.rate.is_none().then(|| RetryWindow::new(1, 0))),
                 mtus: BTreeMap::new(),
                 arrived_at: Time::NEVER,
                 waiting: Duration::ZERO,
@@ -92,6 +94,25 @@ impl Endpoint {
     /// then take no more of a link than one would, and each may be on a thread of its own.
     pub fn share_window_with(&mut self, other: &Self) {
         self.context.coupled = other.context.coupled.sibling();
+    }
+
+    /// Makes this endpoint, which has sent nothing yet, take the places for its retries from `window`.
+    pub fn retry_within(&mut self, window: &RetryWindow) {
+        self.context.retries =
+            Retries::new(self.context.config.rate.is_none().then(|| window.clone()));
+    }
+
+    /// Says whether a second copy of a message may be sent now, by any endpoint that shares this one's
+    /// [`RetryWindow`], and takes a place for it if so. It `is_trial` if it only measures its path.
+    pub fn admit_copy(&mut self, now: Time, is_trial: bool) -> bool {
+        let is_admitted = self.context.retries.take_for_copy(now, is_trial);
+        self.context.counters.own_packets += u64::from(is_admitted);
+        is_admitted
+    }
+
+    /// Learns that such a copy has arrived before its original.
+    pub fn handle_useful_copy(&mut self) {
+        self.context.retries.give_back(Kind::Copy);
     }
 
     /// What digests its trains' cargo. That may be replaced by another's that has the same key.
@@ -175,6 +196,8 @@ impl Endpoint {
                 sender,
                 turn: None,
                 deadline: None,
+                retry_turns: [None; 2],
+                need: None,
                 backlog_bytes: 0,
                 awaited_bytes: 0,
             })
@@ -197,7 +220,8 @@ impl Endpoint {
     /// Withdrawing a message that has been begun makes its flow's other messages start again.
     pub fn withdraw(&mut self, mut pick: impl FnMut(Rank, u64) -> bool) -> Vec<u64> {
         let ready = self.scheduler.ready.iter().map(|&(_, id)| id);
-        let busy: Vec<_> = ready.chain(self.scheduler.waiting.iter().map(|&(_, id)| id)).collect();
+        let others = self.scheduler.waiting.iter().chain(self.scheduler.retrying.iter().flatten());
+        let busy: Vec<_> = ready.chain(others.map(|&(_, id)| id)).collect();
         let mut tokens = Vec::new();
         for id in busy {
             self.with_sender(id, |sender, context| {
@@ -364,6 +388,8 @@ impl Endpoint {
             return self.held.next_wake();
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);
+        let places = QUEUED_KINDS.map(|it| self.context.retries.opens_at(it));
+        let deadline = places.into_iter().fold(deadline, Time::min);
         let turns = self.next_turns().into_iter().flatten().map(|(at, _)| at);
         let sends_at = if data { turns.fold(deadline, Time::min) } else { Time::NEVER };
         sends_at.max(self.context.outage.resumes_at).min(self.held.next_wake())
@@ -385,6 +411,11 @@ impl Endpoint {
         self.context.backoff.round_trip(now)
     }
 
+    /// The longest that a retry would now keep its place in the [`RetryWindow`], or zero if this NIC is emulated.
+    pub fn retry_time(&self, now: Time) -> Duration {
+        self.context.retries.retry_time(now)
+    }
+
     /// The part of the latest frames of payload to `peer` that were repeats.
     pub fn repeats(&self, peer: Rank) -> f32 {
         self.senders.get(&FlowId { peer, urgent: false }).map_or(0.0, |flow| flow.sender.repeats)
@@ -392,7 +423,8 @@ impl Endpoint {
 
     /// Whether every message has been delivered or withdrawn.
     pub fn is_drained(&self) -> bool {
-        self.scheduler.ready.is_empty() && self.scheduler.waiting.is_empty()
+        let Scheduler { ready, waiting, retrying, .. } = &self.scheduler;
+        ready.is_empty() && waiting.is_empty() && retrying.iter().all(BTreeSet::is_empty)
     }
 
     /// Running totals.

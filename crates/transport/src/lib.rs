@@ -19,6 +19,7 @@
 //! | `heap` | Where arriving messages are put |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `base_rtt` | Round trips: when to probe, and how much fills the path |
+//! | `backoff`, `retries` | How long a flow waits between probes, and one window for all of a server's |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `throttle`, `heavy_loss`, `queue_target` | How a window answers to delay and loss |
 //! | `coupled` | One more window, over all of a NIC's flows |
@@ -61,6 +62,7 @@ mod probation;
 mod queue;
 mod queue_target;
 mod receiver;
+mod retries;
 mod rtt;
 mod segment;
 mod sender;
@@ -83,6 +85,7 @@ pub use message::{HEAD_BYTES, MAX_BODY_BYTES, TransportEvent, TransportMessage};
 pub use outbound::Outbound;
 pub use path::reverse as reverse_path;
 pub use queue::Queue;
+pub use retries::RetryWindow;
 pub use segment::{MAX_SEGMENT_OVERHEAD_BYTES, original_bytes};
 pub use tally::{FrameCounts, PathCounts, Tally};
 pub use train::TrainId;

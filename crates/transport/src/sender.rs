@@ -4,12 +4,14 @@
 //! few times a window. No answer that it may be waiting for is held back by a NIC that is idle.
 
 mod answers;
+mod retry;
 mod trains;
 
 use std::time::Duration;
 
 use graywire_wire::{FrameKind, Rank, Time};
 
+use self::retry::Retry;
 use crate::ack::span_segments;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
@@ -43,6 +45,12 @@ struct StreamState {
     /// What has gone in trains since the last request or answer. The receiver answers those unasked.
     unasked_train_bytes: usize,
     unanswered_probes: u32,
+    /// Whether a timeout has passed since the last answer.
+    has_timed_out: bool,
+    /// What awaits a place in the window for retries.
+    retry: Option<Retry>,
+    /// When the first retry since the last answer was given its place.
+    retried_at: Option<Time>,
 }
 
 impl StreamState {
@@ -56,6 +64,9 @@ impl StreamState {
             unasked_bytes: 0,
             unasked_train_bytes: 0,
             unanswered_probes: 0,
+            has_timed_out: false,
+            retry: None,
+            retried_at: None,
         }
     }
 }
@@ -133,8 +144,8 @@ impl Sender {
 
     /// What counts against the NIC's coupled window.
     pub fn awaited_bytes(&self) -> usize {
-        let StreamState { flight, unasked_bytes, unanswered_probes, .. } = &self.progress;
-        let counts = self.is_coupled && *unanswered_probes == 0;
+        let StreamState { flight, unasked_bytes, has_timed_out, .. } = &self.progress;
+        let counts = self.is_coupled && !has_timed_out;
         if counts { flight.flying_bytes().saturating_sub(*unasked_bytes) } else { 0 }
     }
 
@@ -145,8 +156,8 @@ impl Sender {
 
     /// If a timeout has passed with no answer, or the answers bring no progress, since when one has been owed.
     pub fn silent_since(&self) -> Option<Time> {
-        let StreamState { flight, unanswered_probes, .. } = &self.progress;
-        let is_unanswered = *unanswered_probes > 0 && flight.flying_bytes() > 0;
+        let StreamState { flight, has_timed_out, .. } = &self.progress;
+        let is_unanswered = *has_timed_out && flight.flying_bytes() > 0;
         (is_unanswered || self.is_hopeless()).then_some(self.awaited_since)
     }
 
@@ -170,6 +181,7 @@ impl Sender {
         self.crowd = self.outbox.oldest().map_or(message.crowd, |_| self.crowd.min(message.crowd));
         self.latest_bytes = message.message.body.len();
         self.outbox.push(message);
+        self.hold_check(now);
     }
 
     /// Learns that the peer has been heard again, so that the next probe may well be answered. A
@@ -184,6 +196,7 @@ impl Sender {
         if self.outbox.withdraw(pick) {
             self.restart(context);
         }
+        self.hold_check(self.active_at);
     }
 
     /// Begins every undelivered message again, in a new stream.
@@ -204,7 +217,10 @@ impl Sender {
     }
 
     fn turn_once_rested(&self, config: &TransportConfig) -> Option<u64> {
-        let StreamState { flight, unasked_bytes, .. } = &self.progress;
+        let StreamState { flight, unasked_bytes, retry, .. } = &self.progress;
+        if matches!(retry, Some(Retry::Check(_))) {
+            return None;
+        }
         // A window that has just shrunk must not strand frames that nobody was asked to acknowledge.
         let flying = flight.flying_bytes();
         if !self.window.admits(flying + segment_bytes(config, self.window.bytes()))
@@ -237,7 +253,7 @@ impl Sender {
         if *unanswered_probes == 0 && may_be_held {
             timeout += config.max_ack_delay();
         }
-        (flight.flying_bytes() > 0)
+        (flight.flying_bytes() > 0 && self.progress.retry.is_none())
             .then(|| self.active_at + timeout.max(self.least_wait).max(self.delay_wait))
     }
 
@@ -248,17 +264,9 @@ impl Sender {
         }
         context.counters.timeouts += 1;
         context.outage.handle_timeout(now);
-        context.detours.note_probe(self.id.peer);
-        // A lost probe is likelier than a dead peer at first, unless this is one check of many.
-        if self.progress.unanswered_probes > 0 || self.has_only_checks {
-            let (peer, silence) = (self.id.peer, now - self.awaited_since);
-            self.least_wait = context.backoff.next_wait(now, peer, silence, self.has_only_checks);
-        }
-        if self.progress.flight.is_exhausted() {
-            self.restart(context);
-        } else {
-            self.probe_due = true;
-        }
+        self.progress.has_timed_out = true;
+        // The longer a flow has been silent, the less likely is its next probe to help.
+        self.progress.retry = Some(Retry::Probe(now + (now - self.awaited_since)));
     }
 
     /// Writes the frame that [`turn`](Self::turn) promised.
@@ -287,7 +295,8 @@ impl Sender {
             self.choose(config, segment_bytes(config, window_bytes).min(frame_bytes))?;
         let (cut, serial) =
             self.progress.flight.transmit(now, now.max(context.link_free_at), place);
-        self.active_at = now;
+        (self.active_at, self.progress.retry) = (now, None);
+        self.hold_check(now);
         self.interleaved = config.interleaved_messages(context.has_fast_link());
         self.charge(now, &mut context.coupled, weight_bytes(config, cut));
         let ask = self.should_ask(config, window_bytes, cut, reason);

@@ -90,8 +90,7 @@ fn assert_detection_is_cheap(packets: u32) {
 }
 
 #[test]
-#[should_panic(expected = "it costs too much")]
-fn known_issue_detection_slows_a_step_at_3000_packets_a_second() {
+fn detection_is_cheap_at_3000_packets_a_second() {
     assert_detection_is_cheap(3000);
 }
 
@@ -107,23 +106,22 @@ fn detection_is_cheap_at_30000_packets_a_second() {
 
 /// Nothing is lost, so every check and every repeat is needless.
 #[test]
-#[should_panic(expected = "it costs too much")]
-fn known_issue_a_slow_tunnel_draws_checks() {
+fn a_slow_tunnel_draws_few_checks() {
     let Run { sent, .. } = through_tunnels(3000, "off");
     assert!(20 * sent.checks <= sent.total(), "it costs too much: {sent:?}");
 }
 
-/// Sixteen servers sum 2 MB. Eight share each tunnel, which carries trains, sends 2,000 packets a
-/// second and queues for 20 s. With one NIC a server, there is no other path to check.
+/// LM6. Sixteen servers sum 2 MB. Eight share each tunnel, which carries trains, sends 2,000 packets a second and
+/// queues for 20 s. The job may take 2.5 times as long as the tunnels need for what it sends where packets are free.
 #[test]
-#[should_panic(expected = "it costs too much")]
-fn known_issue_checks_of_paths_keep_a_shared_tunnel_full() {
-    let [one, eight] = ["fabric.nics=1", "fabric.nics=8"].map(|nics| {
-        let tunnels = ["fabric.hosts=2", "fabric.tunnel=trains", "fabric.packet_time=250us"];
-        let job = ["job.detection=off", "job.steps=3", r#"job.buckets=["f32[500000]"]"#];
-        let size = ["fabric.servers=16", "fabric.host_queue=80000", nics];
-        Run::of(&[tunnels, job, size].concat(), Duration::from_secs(10))
+fn checks_of_paths_do_not_keep_a_shared_tunnel_full() {
+    let [free, slow] = ["fabric.packet_time=1us", "fabric.packet_time=250us"].map(|time| {
+        let tunnels = ["fabric.hosts=2", "fabric.tunnel=trains", time];
+        let size = ["fabric.servers=16", "fabric.host_queue=80000", "fabric.link_delay=250us"];
+        let job = ["job.detection=off", "job.steps=2", r#"job.buckets=["f32[500000]"]"#];
+        Run::of(&[tunnels, size, job].concat(), Duration::from_secs(10))
     });
-    assert!(eight.step() <= 2 * one.step(), "it costs too much: {eight:?} beside {one:?}");
-    assert!(eight.worst_wait <= Duration::from_secs(1), "it costs too much: {eight:?}");
+    let least = Duration::from_micros(250) * free.sent.total() as u32;
+    assert!(slow.took <= 5 * least / 2, "it costs too much: {slow:?}, where {least:?} are needed");
+    assert!(slow.worst_wait <= Duration::from_secs(1), "it costs too much: {slow:?}");
 }

@@ -26,11 +26,23 @@ impl<C: Carrier> Router<C> {
         }
     }
 
+    /// The same, unless it would be a second copy and the rank has as many retries on their way as it may. See
+    /// [`Carrier::admit_copy`].
+    pub(super) fn offer_copy(&mut self, now: Time, id: MessageId, path: Path, is_trial: bool) {
+        let is_first = self.outstanding.get(&id).is_some_and(|it| it.copies.is_empty());
+        if is_first || self.carriers.first_mut().is_none_or(|it| it.admit_copy(now, is_trial)) {
+            self.add_copy(now, id, path);
+        }
+    }
+
     /// Learns that a copy has reached the far end of its path.
     pub(super) fn handle_arrival(&mut self, now: Time, id: MessageId, path: Path, health: &Health) {
         let Some(entry) = self.outstanding.get_mut(&id) else { return };
         let Some(index) = entry.copies.iter().position(|&(it, _)| it == path) else { return };
         let (_, sent) = entry.copies.remove(index);
+        if index > 0 && !entry.is_delivered {
+            self.carriers.first_mut().into_iter().for_each(C::handle_useful_copy);
+        }
         if entry.class.is_small() {
             self.scheduler.handle_round_trip(path, now - sent);
         }
@@ -50,6 +62,9 @@ impl<C: Carrier> Router<C> {
         let (at, is_crowded) = (self.map.rank_of(path.far), entry.message.is_crowded);
         if !entry.is_delivered {
             entry.delivered_at = at;
+        }
+        if !entry.is_delivered && !entry.is_check() {
+            self.note_lateness(id);
         }
         self.note_answer(now, id, health);
         if self.settle_at(id, at) && id.from != self.rank {

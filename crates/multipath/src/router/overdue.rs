@@ -70,7 +70,7 @@ impl<C: Carrier> Router<C> {
             let tried: SmallVec<[_; 4]> = entry.copies.iter().map(|it| it.0).collect();
             let path = self.scheduler.another(&entry.message, &tried, health);
             if let Some(path) = path.and_then(|_| self.steer(now, id, path, health)) {
-                self.add_copy(now, id, path);
+                self.offer_copy(now, id, path, false);
             }
         }
         self.drop_stale_copies(now);

@@ -8,6 +8,7 @@ use super::Endpoint;
 use crate::FlowId;
 use crate::context::FlowContext;
 use crate::outbox::{BULK, UNCOUPLED};
+use crate::retries::{Kind, QUEUED_KINDS};
 use crate::sender::Sender;
 
 /// A sender, and what the [`Scheduler`] has on file for it.
@@ -15,15 +16,19 @@ pub(super) struct FlowEntry {
     pub sender: Sender,
     pub turn: Option<u64>,
     pub deadline: Option<Time>,
+    pub retry_turns: [Option<Time>; 2],
+    pub need: Option<Kind>,
     pub backlog_bytes: usize,
     pub awaited_bytes: usize,
 }
 
-/// The busy senders. Each either may send or awaits an answer.
+/// The busy senders. Each may send, awaits an answer, or awaits a place for a [retry](crate::retries).
 #[derive(Default)]
 pub(super) struct Scheduler {
     pub ready: BTreeSet<(u64, FlowId)>,
     pub waiting: BTreeSet<(Time, FlowId)>,
+    /// For each of the [`QUEUED_KINDS`].
+    pub retrying: [BTreeSet<(Time, FlowId)>; 2],
     pub backlog_bytes: usize,
 }
 
@@ -39,7 +44,18 @@ impl Scheduler {
         let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
         relist(&mut self.ready, id, &mut flow.turn, turn);
         relist(&mut self.waiting, id, &mut flow.deadline, deadline);
-        context.backoff.waiting_flows = self.waiting.len() as u32;
+        context.retries.count(&mut flow.need, flow.sender.need());
+        context.retries.set_turns(QUEUED_KINDS.map(|kind| {
+            let (list, filed) =
+                (&mut self.retrying[kind as usize], &mut flow.retry_turns[kind as usize]);
+            relist(
+                list,
+                id,
+                filed,
+                flow.sender.retry_turn().filter(|_| flow.sender.retry_kind() == kind),
+            );
+            list.first().map_or(Time::NEVER, |it| it.0)
+        }));
         self.backlog_bytes -= flow.backlog_bytes;
         flow.backlog_bytes = flow.sender.backlog_bytes();
         self.backlog_bytes += flow.backlog_bytes;
@@ -72,6 +88,12 @@ impl Endpoint {
             && deadline <= now
         {
             self.with_sender(id, |sender, context| sender.expire(now, context))?;
+        }
+        for kind in QUEUED_KINDS {
+            while self.context.retries.opens_at(kind) <= now {
+                let &(_, id) = self.scheduler.retrying[kind as usize].first()?;
+                self.with_sender(id, |sender, context| sender.begin_retry(now, context))?;
+            }
         }
         let open = self.next_turns().into_iter().flatten().filter(|&(at, _)| at <= now);
         open.map(|(_, (order, id))| (order & !UNCOUPLED, id)).min().map(|(_, id)| id)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use graywire_wire::{Direction, Time};
 
-use super::Sender;
+use super::{Retry, Sender};
 use crate::TransportEvent;
 use crate::ack::Ack;
 use crate::context::FlowContext;
@@ -52,6 +52,9 @@ impl Sender {
         let flying_bytes = flight.flying_bytes();
         let news = flight.acknowledge(expected, ack, context.config.recovery);
         self.probe_due &= flight.flying_bytes() > 0;
+        if flight.flying_bytes() == 0 || news.echoed.is_some() {
+            self.progress.retry.take_if(|it| matches!(it, Retry::Probe(_)));
+        }
         if news.lost > 0 {
             self.probation.handle_loss(news.lost_with_trains > 0);
         }
@@ -77,6 +80,12 @@ impl Sender {
         };
         self.rtt.sample(now - sent);
         context.backoff.sample(now, now - sent);
+        context.retries.sample(now, now - sent);
+        // If the first answer is to something earlier, the retry was needless.
+        if self.progress.retried_at.take().is_some_and(|at| at <= sent) {
+            context.retries.handle_first_answer(now, self.retry_kind(), now - sent);
+        }
+        self.progress.has_timed_out = false;
         (self.delay_wait, self.was_hurried) = (context.backoff.wait_after(now - sent), false);
         (self.active_at, self.probe_due, self.least_wait) = (now, false, Duration::ZERO);
         if !self.is_hopeless() {

@@ -89,6 +89,7 @@ impl Sender {
             frame_bytes: config.frame_bytes as u16,
         };
         (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
+        self.progress.retry = None;
         self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
         self.charge(now, &mut context.coupled, weight_bytes);
         context.counters.frames_sent += frames;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use graywire_wire::{Rank, Time};
 
 use super::turns::Turn;
-use super::{LONGEST_ROUND, MOST_PADDING_BYTES, STUCK_ROUND_TRIPS, Search, SearchId, is_new};
+use super::{LONGEST_ROUND, MOST_PADDING_BYTES, Search, SearchId, is_new};
 use crate::health::{Health, Path};
 use crate::message::{CHECK_HEADER, MessageId, Routed};
 use crate::paths::{Tier, in_turn};
@@ -18,9 +18,6 @@ use crate::{Carrier, Class};
 const UNUSED_FOR: Duration = Duration::from_secs(10);
 /// These bytes decode as no control message. They are not all ones, which a capture could not tell from small negative integers.
 static PADDING: [u8; MOST_PADDING_BYTES] = [0x7f; MOST_PADDING_BYTES];
-/// How many of a rank's rounds may be young and still unanswered. Answers make room at once, so
-/// rounds go as fast as the network takes them.
-const ROUNDS_AT_ONCE: usize = 4;
 /// From this [slowdown](Router::slowdown) on, a first round checks only a sample of its paths. So
 /// many servers may be sending to one that their checks alone would keep it silent.
 const SAMPLING_SLOWDOWN: u32 = 2;
@@ -35,9 +32,6 @@ impl<C: Carrier> Router<C> {
         let due = self.searches.iter().map(|(&id, it)| (due_at(id.0, it), id));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
         due.sort_unstable();
-        let young = self.stuck_after.max(STUCK_ROUND_TRIPS * self.round_trip(now));
-        let is_open = |it: &&Search| it.unanswered_since.is_some_and(|at| now - at < young);
-        let mut rounds = self.searches.values().filter(is_open).count();
         for (_, id) in due {
             if self.is_needless(id, health) {
                 self.drop_checks(id);
@@ -47,11 +41,7 @@ impl<C: Carrier> Router<C> {
             let turn = self.needs_turn(now, id, health).then(|| self.next_turn(now, id.0));
             match turn {
                 Some(turn) if turn.due_at > now => self.await_turn(now, id, turn, health),
-                _ if rounds >= ROUNDS_AT_ONCE => {}
-                _ => {
-                    rounds += 1;
-                    self.begin_round(now, id, turn, health);
-                }
+                _ => self.begin_round(now, id, turn, health),
             }
         }
     }
@@ -161,9 +151,8 @@ impl<C: Carrier> Router<C> {
             };
             search.round += 1;
             search.has_had_turn |= turn.is_some();
-            search.unanswered_since = (!search.checks.is_empty()).then_some(now);
             let length = (now - search.began_at).clamp(first, LONGEST_ROUND * first);
-            let length = length.max(STUCK_ROUND_TRIPS * self.round_trip(now));
+            let length = length.max(self.answer_time(now));
             (search.next_round_at, search.next_turn_at) =
                 (now + length, now + self.crowded_round());
             self.searches.insert(search_id, search);
