@@ -471,6 +471,17 @@ impl Engine {
         (has_sent_all || self.is_superseded()) && !self.is_copying()
     }
 
+    /// Learns that its process is about to end, though it is not [drained](Self::is_drained). What has committed may
+    /// be known only to ranks that are leaving, so it goes in the log wherever a peer has yet to be told.
+    pub fn handle_leaving(&mut self, now: Time) {
+        self.effects.now = now;
+        for id in self.links.multipath.owing_streams().map(GroupId) {
+            if let Some(group) = self.groups.fetch(id, &mut self.effects) {
+                group.log_commits(&mut self.effects);
+            }
+        }
+    }
+
     /// Whether any communicator [is copying out](Self::is_copying_out).
     pub fn is_copying(&self) -> bool {
         self.groups.active.values().any(|it| it.is_copying_out())

@@ -293,6 +293,11 @@ impl<C: Carrier> Multipath<C> {
         self.router.unacknowledged().filter(move |it| it.0 < before).map(|it| it.1)
     }
 
+    /// The streams that have a small message of this rank's undelivered.
+    pub fn owing_streams(&self) -> impl Iterator<Item = u64> + use<C> {
+        self.router.owing_streams().into_iter()
+    }
+
     /// The longest that any of this rank's NICs has lately waited for its answers.
     pub fn round_trip(&self, now: Time) -> std::time::Duration {
         self.router.round_trip(now)

@@ -17,7 +17,7 @@ mod relayed;
 mod search;
 mod transfers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -387,6 +387,13 @@ impl<C: Carrier> Router<C> {
             self.outstanding.iter().filter(|(_, it)| !it.is_for_another() && !it.is_delivered);
         let sent = own.filter(|(_, it)| it.class.stream().is_some());
         sent.map(|(id, it)| (it.copies.first().map_or(it.since, |it| it.1), id.to))
+    }
+
+    /// The streams that have a small message of this rank's undelivered.
+    pub fn owing_streams(&self) -> BTreeSet<u64> {
+        let is_owed =
+            |it: &&Outstanding| it.class.is_small() && !it.is_for_another() && !it.is_delivered;
+        self.outstanding.values().filter(is_owed).filter_map(|it| it.class.stream()).collect()
     }
 
     /// Whether more than `bytes` of any stream are undelivered.

@@ -307,6 +307,17 @@ impl Group {
         self.context(effects).append(record);
     }
 
+    /// Writes how many calls have committed, unless the log shows that.
+    pub fn log_commits(&mut self, effects: &mut Effects) {
+        let known = self.participant.evidence();
+        let logged = self.epoch.termination.logged(known.roster);
+        if known.committed > logged.committed && self.participant.is_in_epoch() {
+            self.epoch.termination.logged = Some(logged.merge(known));
+            let record = self.knowledge();
+            self.context(effects).append(record);
+        }
+    }
+
     /// The number after the last call whose alarm has come.
     fn due(&self, now: Time) -> u64 {
         let calls = self.epoch.executor.pending();

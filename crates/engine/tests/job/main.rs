@@ -25,6 +25,7 @@ mod impasses;
 mod inheritance;
 mod joins;
 mod lateness;
+mod leaving;
 mod majority;
 mod majority_fuzz;
 mod meshes;
