@@ -1,6 +1,6 @@
 # LM6: Checks of paths keep a shared queue full, with the detector off
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A tester, on the unchanged programs of `c39960d5`.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Nearly half of one NIC's packets were checks of paths, and their rate did not fall as the queue grew. By reading: after 50 ms of silence a peer is checked by every rail (`crates/multipath/src/router/search.rs`), and the wait between checks has a low ceiling (`crates/transport/src/backoff.rs`).
 
-**Fix.** None has been tried yet. Silence on all rails at once could be taken for a queue, and the waits doubled. A budget for probes alone would not end it.
+**Fix.** All probes after timeouts, checks of paths and second copies take places in one window for the server (`crates/transport/src/retries.rs`). A retry that does not help keeps its place for several round trips, so a queue lowers their rate. See [the design](../retry-window.md).
 
-**Test.** Expected to fail: `audit/repros/limits/LM6-checks-of-paths-keep-a-shared-queue-full.py`.
+**Test.** `checks_of_paths_do_not_keep_a_shared_tunnel_full` and `a_slow_tunnel_draws_few_checks` in `lab/sim/tests/tunnels.rs`, and the drawn cases of `crates/transport/tests/retries.rs`.
+
+**Cost.** A large job may resume up to a second after an outage of all its paths, and searches begin later after a long delay.
