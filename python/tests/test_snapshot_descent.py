@@ -380,7 +380,7 @@ def test_known_issue_tr3_a_host_whose_launcher_was_killed_meets_only_strangers(a
 
 
 def leave(folder, places):
-    """As a launcher does if the run may go on without it."""
+    """As a launcher does once the run has gone on without it."""
     for root in folder.glob(f"[{places}]/graywire-named-*"):
         (copies := Copies()).note(str(root))
         copies.note_leaving()
@@ -409,23 +409,35 @@ def test_but_its_launch_resumes_and_so_does_a_host_that_stayed_or_most_of_the_jo
 
 
 @pytest.mark.usefixtures("patient_launchers")
-@pytest.mark.parametrize("how", ["told to end", "cut off", "a spare"])
-def test_tr3_a_launcher_knows_that_its_host_has_left(hosts, tmp_path, monkeypatch, how):
+def test_tr3_a_launcher_knows_that_its_host_has_left(hosts, tmp_path, monkeypatch):
     monkeypatch.setenv("GRAYWIRE_RUN", "nightly")
     run = hosts("--spares=1")
     (tmp_path / "wait10").touch()
     run.boot("ABC"), run.reach(10)
     away = vars(run)[name := run.events()[-1][0]]
-    if how != "told to end":
-        (cut := tmp_path / f"cut{away.pid}").touch()
-        until(lambda: len({it[0] for it in run.events()}) == 3)
-    if how == "a spare":
-        cut.unlink(), until(lambda: list(tmp_path.glob(f"{name}/memory/*/*/mark.left")))
-    os.kill(away.pid, signal.SIGKILL if how == "a spare" else signal.SIGTERM)
-    away.join(PATIENCE_S), (tmp_path / "wait10").unlink()
+    (cut := tmp_path / f"cut{away.pid}").touch()
+    until(lambda: len({it[0] for it in run.events()}) == 3)
+    cut.unlink(), until(lambda: list(tmp_path.glob(f"{name}/memory/*/*/mark.left")))
+    run.kill(name), (tmp_path / "wait10").unlink()
     assert run.statuses().count(0) >= 2 and list(tmp_path.glob(f"{name}/memory/*/*/record-*"))
     run.forget(), run.boot(name + "D")
     assert run.reach(49) == {*range(50)}
+
+
+@pytest.mark.usefixtures("patient_launchers")
+@pytest.mark.parametrize("spares", [0, 1])
+def test_ga11_a_host_that_is_told_to_end_brings_its_snapshot_to_a_requeue(
+    hosts, tmp_path, monkeypatch, spares
+):
+    """With a spare it has lost the other host. With none it is the first to be told."""
+    monkeypatch.setenv("GRAYWIRE_RUN", "nightly")
+    run = hosts(f"--spares={spares}")
+    (tmp_path / "wait10").touch()
+    run.boot("AB"), run.reach(10)
+    run.kill("B" * spares), run.A.terminate(), run.A.join(PATIENCE_S)
+    assert run.A.exitcode == 128 + signal.SIGTERM
+    run.kill("AB"), run.forget(), run.boot("AD")
+    assert run.reach(10) == {8, 9, 10}
 
 
 def test_tr3_a_spare_erases_its_copy_when_the_run_ends_well(hosts, tmp_path, monkeypatch):

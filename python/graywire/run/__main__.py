@@ -60,8 +60,6 @@ def main() -> int:
     finally:
         forker.close(end.is_well)
         copies = launcher and launcher.host.copies
-        if copies and end.is_left:
-            copies.note_leaving()
         if launcher and (trouble := launcher.host.saves.end()):
             copies, end = None, Exit(end.status or 1, f"{end.why}, but {trouble}")
         how = {"is_over": end.is_over, "is_well": end.is_well, "is_outrun": end.is_outrun}

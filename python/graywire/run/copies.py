@@ -51,7 +51,7 @@ class Copies:
         self._mark_snapshots(QUIT)
 
     def note_leaving(self) -> None:
-        """The run goes on without this host, or may. A job that uses the copies takes the mark off."""
+        """A job has loaded the run without this host. One that uses the copies takes the mark off."""
         self._mark_snapshots(LEFT)
 
     def end(self, *, is_over: bool, is_well: bool, is_outrun: bool = False) -> str:

@@ -79,6 +79,8 @@ class Host:
         self.partners: set[str] = set()
         #: Rises whenever all of a job's ranks have met to fetch or commit a snapshot.
         self.meetings = 0
+        #: Whether the plan has let go of this host's copies, which it does once a job has its own.
+        self._is_left = False
         self._take_stock("")
 
     @property
@@ -114,7 +116,10 @@ class Host:
         """Ranks that ``are_stopped`` for want of a lease could not act on a signal."""
         if plan.run != self.report.run:
             self._take_stock(plan.run)
-        report = self.report
+        is_left = bool(plan.keepers) and self.launcher not in (*plan.keepers, *plan.places)
+        if is_left and not self._is_left:
+            self.copies.note_leaving()
+        report, self._is_left = self.report, is_left
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
         # A host that has missed a plan may find that the next job has begun.
@@ -126,10 +131,7 @@ class Host:
         lasting = Report._fields.index("restarts")
         self.report = Report._make([*report[:lasting], *Report("", 0)[lasting:]])
         self.note(restarts=plan.restarts, job=plan.job)
-        if not plan.job:
-            return
-        if self.launcher not in plan.places:
-            self.copies.note_leaving()
+        if not plan.job or self.launcher not in plan.places:
             return
         if report.is_leaving or plan.job in self._jobs:
             self.note(failure=f"{report.name} has left the job")

@@ -26,8 +26,6 @@ class Exit(NamedTuple):
     is_final: bool = False
     #: Whether ``train`` has come to its end without this host.
     is_outrun: bool = False
-    #: Whether other hosts may be going on with the run.
-    is_left: bool = False
 
 
 class Launcher:
@@ -130,9 +128,7 @@ class Launcher:
             if may_be_needed and not plan.end:
                 return None
             is_over = bool(plan.end) or plan.is_deserted or rules.size == 1
-            is_left = not is_over and (self._has_quorum or rules.size > rules.hosts)
-            why = f"ended by signal {self.ending}"
-            return Exit(128 + self.ending, why, is_over, is_left=is_left)
+            return Exit(128 + self.ending, f"ended by signal {self.ending}", is_over)
         is_alone = ran > self._well + _LAST_WAIT
         if end := plan.end or (agreement.accepted.end if is_alone else None):
             is_outrun = plan.has_finished and not report.is_done
@@ -148,6 +144,4 @@ class Launcher:
             return Exit(0, "this host's ranks have ended well, and the other hosts are silent")
         why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
         # With a spare, the others may well be going on without this host.
-        if rules.size > rules.hosts:
-            return Exit(HOST_FAILED, why, is_left=True)
-        return Exit(1, why, is_final=True)
+        return Exit(HOST_FAILED, why) if rules.size > rules.hosts else Exit(1, why, is_final=True)

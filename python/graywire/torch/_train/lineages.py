@@ -27,7 +27,7 @@ from graywire.torch._train.records import Ranks, Record, ranks_by_name
 RETURNED, RAISED, ENDED = "returned", "raised", "ended"
 #: Its script has been asked to end, or has chosen to exit within a step. It may have saved on that.
 QUIT = "quit"
-#: Its host has left the run's jobs while others could go on, so it may have missed the run's end.
+#: Its host has seen the run go on without it, so it may have missed the run's end.
 LEFT = "left"
 
 
