@@ -287,6 +287,18 @@ def test_fe3_a_checkpoint_that_is_written_again_alike_counts(site):  # noqa: F81
     assert site.run("AB", main) == (6, 12)
 
 
+def test_ga15_a_rollback_leaves_the_times_by_which_trainer_rotates(site):  # noqa: F811
+    def main():
+        enter(site)
+        own = dict(save_strategy="steps", save_steps=3)
+        started_at(site, True, until("step_begin", 11), **own)
+        by_one(lambda: [os.utime(it, (1, 1)) for it in Path("out").glob("checkpoint-*")])
+        started_at(site, "out/checkpoint-3", until("step_begin", 5), **own)
+        return [it.stat().st_mtime for it in Path("out").glob("checkpoint-*")]
+
+    assert site.run("AB", main) == [1] * 3
+
+
 def test_fe3_a_copy_with_other_times_does_not_find_the_abandoned_run(site):  # noqa: F811
     def main():
         enter(site)

@@ -28,7 +28,8 @@ _log = logging.getLogger("graywire")
 _END = "graywire_end"
 #: Is beside that if early stopping ended the training, and has the patience that ran out.
 _PATIENCE = "graywire_patience"
-#: Begins the name of an empty file in a checkpoint of a run that was left. Any copy of it has that.
+#: Begins the name of an empty file that marks a checkpoint of a run that was left. It is beside the
+#: note, since Trainer rotates its checkpoints by their folders' times.
 _LEFT = "graywire_left."
 
 
@@ -154,7 +155,7 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
                 continue
             is_last = (state["epoch"] or 0) % 1 == 0 or int(step) >= state["max_steps"]
             is_whole = file.with_name(SCHEDULER_NAME).exists()
-            mark = folder / (_LEFT + hashlib.sha256(data).hexdigest()[:32])
+            mark = self._series.folder / f"{_LEFT}{step}.{hashlib.sha256(data).hexdigest()[:32]}"
             written_ns = file.stat().st_mtime_ns
             found.append(_Own(int(step), str(folder), written_ns, is_whole, is_last, mark))
         return sorted(found)
@@ -190,9 +191,10 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
     def _abandon_all_but(self, path: str) -> None:
         others = [it for it in self._checkpoints() if not Path(it.path).samefile(path)]
         # The marks count only once the note names their checkpoints.
+        _disk.make(current(self._series.folder))
         for it in others:
             it.mark.touch()
-            _disk.sync(it.mark.parent)
+        _disk.sync(self._series.folder)
         abandoned = {Path(it.path).name: it.written_ns for it in others}
         self._series.write_note(path, self.state.global_step, abandoned)
 
@@ -257,9 +259,10 @@ class MemoryTrainer(Trainer):  # type: ignore[misc]
         """One that is written again must not count meanwhile, once all ranks have come to write it."""
         self.accelerator.wait_for_everyone()
         if self.args.should_save:
-            folder = Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}")
+            step = self.state.global_step
+            folder = Path(self._get_output_dir(trial), f"checkpoint-{step}")
             (folder / TRAINER_STATE_NAME).unlink(missing_ok=True)
-            for mark in current(folder).glob(f"{_LEFT}*"):
+            for mark in current(folder.with_name("latest")).glob(f"{_LEFT}{step}.*"):
                 mark.unlink(missing_ok=True)
         self.accelerator.wait_for_everyone()
         super()._save_checkpoint(model, trial, *arguments, **named)
