@@ -178,6 +178,24 @@ def test_ur1_a_template_that_lacks_part_of_the_optimizers_state_is_refused(site,
     assert site.run("AB", main)
 
 
+def test_ga13_so_is_one_that_lacks_a_schedulers_settings_too(site):  # noqa: F811
+    def load(state):
+        reader = checkpoint.Reader(site.folder, memory=site.memory)
+        dcp.load({"optimizer": state}, storage_reader=reader)
+        return state
+
+    def main():
+        groups, first = [{"lr": 0.1, "params": ["a"]}], {"step": torch.ones(())}
+        own = {"state": {"a": first | {"slow": torch.ones(2)}}}
+        own["param_groups"] = [groups[0] | {"initial_lr": 1.0}]
+        writer = checkpoint.Writer(site.folder, memory=site.memory)
+        dcp.save({"optimizer": own}, storage_writer=writer)
+        assert "a.slow" in error_of(lambda: load({"state": {"a": first}, "param_groups": groups}))
+        return load({"param_groups": [{"lr": 0.0}]})
+
+    assert site.run("AB", main) == {"param_groups": [{"lr": 0.1}]}
+
+
 def test_a_save_of_another_model_is_refused(site):  # noqa: F811
     def main():
         model, optimizer = parts("sgd")

@@ -162,7 +162,11 @@ class Reader(FileSystemReader):
 
 
 def _left_of_optimizers(entries: Mapping[str, object], asked: set[str]) -> list[str]:
-    """An optimizer is loaded whole or not at all. A load takes one if it takes all of its groups."""
+    """An optimizer's state is loaded whole or not at all.
+
+    A load takes one if it takes all of its groups, or some of both its groups and its state, since
+    the groups lack the settings of a scheduler that has yet to be made.
+    """
     # No rank reads anything for a tensor with no elements.
     unread = [k for k, it in entries.items() if k not in asked and all(getattr(it, "size", ()))]
 
@@ -170,7 +174,11 @@ def _left_of_optimizers(entries: Mapping[str, object], asked: set[str]) -> list[
         parts = (f".{it}".partition(".param_groups.") for it in keys)
         return {owner for owner, found, _ in parts if found}
 
-    states = tuple(f"{it}.state." for it in owners(asked) - owners(unread))
+    def is_begun(owner: str) -> bool:
+        return any(f".{it}".startswith(f"{owner}.state.") for it in asked)
+
+    taken = owners(asked) - {it for it in owners(unread) if not is_begun(it)}
+    states = tuple(f"{it}.state." for it in taken)
     return sorted(it for it in unread if f".{it}".startswith(states))
 
 
