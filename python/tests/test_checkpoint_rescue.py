@@ -9,10 +9,10 @@ import sys
 
 import pytest
 import torch.distributed as dist
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, fork
 from test_checkpoints import BOTH, DISK, MEMORY, Site, by_one, error_of
 
-from graywire.torch._train import runs
+from graywire.torch._train import runs, watcher
 from graywire.torch._train.placement import Placement
 from graywire.torch.checkpoint import Reader, Writer, _disk, _rescue
 
@@ -148,6 +148,26 @@ def test_fc10_a_watchers_join_fails_neither_a_load_nor_a_save(site, monkeypatch)
     assert site.run("C", script) == (2, "disk") and site.on_disk() == 2
     site.run("CD", lambda: site.save(3))
     assert not _rescue.listed(site.folder)
+
+
+def test_ga17_a_save_whose_process_has_died_stops_no_join_on_its_host(site, monkeypatch):
+    site.run("AB", site.saves(1, 2)), leave(site, "AB")
+    (saver := fork.Process(target=_disk.claim, args=(site.folder, "a" * 32))).start(), saver.join()
+    for module, name, other in (_disk, "_boot", b"other\n"), (watcher, "_namespace", 1):
+        with monkeypatch.context() as patch:
+            patch.setattr(module, name, lambda other=other: other)
+            assert not _rescue.join(site.folder, "watcher", may_interrupt=False)
+    assert _disk.under_way(site.folder) == {"a" * 32}
+    assert _rescue.join(site.folder, "watcher", may_interrupt=False) and site.on_disk() == 2
+
+
+def test_a_live_save_with_a_damaged_signature_is_not_made_void(tmp_path):
+    draft, chance = _disk.claim(tmp_path, "a" * 32).drafts[_disk.INDEX], random.Random(0)
+    signature = draft.read_bytes()
+    for end in range(len(signature) + 1):
+        for tail in b"", b"\0" + chance.randbytes(chance.randrange(80)):
+            draft.write_bytes(signature[:end] + tail), _disk.void_orphans(tmp_path)
+            assert _disk.under_way(tmp_path) == {"a" * 32}
 
 
 def test_a_run_that_has_only_read_a_folder_stops_no_save_there(site):

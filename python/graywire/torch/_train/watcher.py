@@ -78,6 +78,11 @@ def is_running(name: str) -> bool:
     return user(pid_of(name)) == name
 
 
+def has_ended(name: str) -> bool:
+    """That cannot be known of another container's process."""
+    return name.endswith(f".{_namespace()}") and not is_running(name)
+
+
 def _is_locked(path: str, against: int = fcntl.LOCK_SH) -> bool:
     try:
         with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:

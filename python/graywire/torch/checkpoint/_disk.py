@@ -27,6 +27,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from graywire import GraywireError
+from graywire.torch._train import watcher
 from graywire.torch.checkpoint._paths import current
 
 _log = logging.getLogger("graywire")
@@ -39,6 +40,8 @@ _DRAFT = re.compile(r"graywire\.([0-9a-f]{32})(?:\.index)?\.tmp")
 _NOTE = re.compile(r"graywire\.([0-9a-f]{32})\.(?:void|old)")
 _UNFINISHED = re.compile(r"graywire\.([0-9a-f]{32})\.(?:tmp|void)")
 _NAMED = re.compile(_DATA.pattern.encode())
+#: The kernel and the process that have made a draft of the index. Any index is longer, and covers it.
+_SIGNATURE = re.compile(rb"([^\n]+\n)(user\.\d+\.\d+\.\d+)\n")
 #: What NFS says of a file that another host has removed.
 _GONE = errno.ENOENT, errno.ESTALE
 #: No pickle ends so.
@@ -172,10 +175,26 @@ def check_files(folder: Path, sizes: Mapping[str, int]) -> None:
 def claim(folder: Path, save: str) -> Claim:
     """Also removes the files of saves that have failed, which may have filled the disk."""
     for other in _begin(folder, save):
-        _drafts(folder, other)[INDEX].unlink(missing_ok=True)
-        with contextlib.suppress(FileNotFoundError):
-            _drafts(folder, other)[METADATA].replace(folder / f"graywire.{other}.void")
+        _void(folder, other)
     return _claimed(folder, save)
+
+
+def void_orphans(folder: Path) -> None:
+    """Ends the saves whose process has died on this host, since no other could commit them."""
+    for save in under_way(folder):
+        signature = _SIGNATURE.fullmatch(_read(_drafts(folder, save)[INDEX]) or b"")
+        if signature and signature[1] == _boot() and watcher.has_ended(signature[2].decode()):
+            _void(folder, save)
+
+
+def _void(folder: Path, save: str) -> None:
+    _drafts(folder, save)[INDEX].unlink(missing_ok=True)
+    with contextlib.suppress(FileNotFoundError):
+        _drafts(folder, save)[METADATA].replace(folder / f"graywire.{save}.void")
+
+
+def _boot() -> bytes:
+    return Path("/proc/sys/kernel/random/boot_id").read_bytes()
 
 
 def claim_if_idle(folder: Path, save: str) -> Claim | None:
@@ -190,6 +209,9 @@ def _begin(folder: Path, save: str) -> set[str]:
     """Returns the other saves that are under way."""
     for draft in _drafts(current(folder), save).values():
         draft.touch()
+    # The disk may be full, or a later save may have removed the draft. Unsigned, it passes for live.
+    with contextlib.suppress(OSError), open(_drafts(folder, save)[INDEX], "r+b") as file:
+        file.write(_boot() + watcher.user(os.getpid()).encode() + b"\n")
     # NFS drops its listing of a directory in which it has made a file. So of two saves that begin
     # together, at least one sees the other's drafts.
     return under_way(folder) - {save}

@@ -110,7 +110,10 @@ def join(folder: Path, run: str, may_interrupt: bool, may_be_read: bool = False)
         may_interrupt: Whether a save that has begun is to fail, and not this one.
         may_be_read: Whether a job may be loading the pieces. They then stay until the next save.
     """
-    if not current(folder).is_dir() or (_disk.under_way(folder) and not may_interrupt):
+    if not current(folder).is_dir():
+        return False
+    _disk.void_orphans(folder)
+    if _disk.under_way(folder) and not may_interrupt:
         return False
     if not (contents := _disk.look(folder)).later or not has_all(folder, contents.pieces()):
         return False
