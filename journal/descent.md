@@ -65,10 +65,11 @@ A finished run's notes reach only hosts that meet one which heard of the end. Fo
 |---|---|
 | Resume only with proof that the old launch had ended | Not built. A launcher that is killed leaves none, and a requeue on all hosts but one is promised to resume |
 | Keep the notes in the user's home too | Not built. Pods share none, and a library should not leave files there |
-| **A launcher marks its copies when it knows that the run may go on without it** | Kept |
+| A launcher marks its copies when the run may go on without it | Built in 16a1fd0b, and undone. An ordinary requeue began at step 0 ([GA11](bugs/GA11-a-requeue-passes-over-the-survivors-snapshot.md)) |
+| **It marks them once a job has loaded the run without it** | Kept |
 
-A launcher with no spares that has lost its quorum sets no mark. That is the usual requeue, in which the other host has died and the scheduler ends the job.
-All hosts may be marked, as when a switch fails. So marked copies still count if they are of most of the job's ranks, without which it could hardly have gone on.
+A launcher that is told to end sets no mark. That is the usual requeue, in which another host has died and the scheduler ends the job.
+Marked copies still count if they are of most of the job's ranks, since a loss is worse than a rare wrong resume.
 
 ## The test
 

@@ -10,9 +10,9 @@
 
 **Fix.** [A snapshot is loaded only on proof of descent](../descent.md). The hosts that see a call end keep a note, which a stale copy lacks, and they pass it to every host that they later share a job with. A spare also erases its copies at a good end.
 
-A host that was away, in a job with only hosts that had heard nothing, still gave its copy. But its launcher mostly knows that it was away: a job started without it, or it was told to end or gave up while others could go on. It now marks its copies, and [a later launcher passes them over](../descent.md#a-host-that-has-left).
+A host that was away, in a job with only hosts that had heard nothing, still gave its copy. But its launcher may have heard that a job has loaded the run without it. It then marks its copies, and [a later launcher passes them over](../descent.md#a-host-that-has-left).
 
-Left: a launcher that was killed, one that was cut off from a run with no spares, and torchrun. Such a host's memory is exactly that of a requeue which has lost the other host, and which must resume. Only `latest` can tell the two apart, and it does if the run wrote checkpoints.
+Left: a launcher that ended or was cut off before it heard that, and torchrun. To mark on a mere exit caused [GA11](GA11-a-requeue-passes-over-the-survivors-snapshot.md). Such a host's memory is exactly that of a requeue which has lost the other host, and which must resume. Only `latest` can tell the two apart, and it does if the run wrote checkpoints.
 
 **Test.** `test_tr3_` and the drawn histories in `python/tests/test_snapshot_descent.py`. `test_known_issue_tr3_` there is expected to fail.
 
