@@ -39,6 +39,29 @@ A leaf that drops 2% inside is left in 204 to 333 ms, and took 209 to 321 while 
 
 **A mixed job lost evidence.** Half of an idle link's evidence is its reflectors' trains, and a prober spaced its own more widely on that assumption. Beside watched reflectors, 6 onsets of 200 were late in virtual time. It now does so only while trains really come, and none is late.
 
+## Results
+
+These are the ranks' defaults with agents, at `49fa14f3`, in turns with detection off. The aim was 1.05.
+
+| Packets a second | Off, ms | Agents, ms | Over off | The agents alone, with detection off |
+|--:|---|---|--:|--:|
+| 3,000 | 1,171; 1,095; 1,132 | 1,106; 1,208; 1,158 | 1.02 | Not run |
+| 10,000 | 314; 313; 319 | 353; 342; 370 | **1.12** | 1.04 |
+| 30,000 | 170; 156; 157 | 299; 208; 284 | **1.81** | 1.25 |
+| The same, with a core for each server | 129; 149; 150 | 148; 270; 241 | **1.62** | Not run |
+
+**The last three miss it.** Agents add under 6% to the tunnels' packets in each row, and at 10,000 the hosts' probes were about 1% of them. What probably stands in the way is the processor: 64 ports take one of the four cores, and at 30,000 the ranks use most of the rest.
+That does not explain why the defaults are slower than the agents alone. It was not traced, and may be the machine's load: five more runs of the last row took 151 to 167 ms. Repeat these on idle cores, and on more of them.
+
+| 0.5% loss one way, until a rank's verdict | Within 200 ms | Median; 99%; worst | False |
+|---|--:|---|--:|
+| 10,000 packets a second, on a draft of the budget | 300 of 300 | 53; 119; 154 | 0 |
+| 30,000, with a core for each server, at `49fa14f3` | 149 of 150 | 50; 162; 210 | 0 |
+
+A first run had 251 of 300. It struck each link nine times under the same agents, so the later onsets probably met links that were still held down. The benchmark now strikes a link once in a round.
+
+To look for false verdicts, the eight agents were paused 1,613 times in three minutes, for 10 ms to 2.5 s, and moved between cores, beside a job and three busy loops. Neither they nor the hosts gave any verdict.
+
 ## The agent's own time
 
 A server's two agents, with 16 idle ports and jumbo frames, took 22 to 28% of a core, and 5% with no probes. Three quarters is the kernel's work of sending and receiving 160,000 frames a second, at about 1 µs each, and no function there has over 4%.

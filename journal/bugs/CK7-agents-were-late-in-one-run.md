@@ -20,4 +20,6 @@ The later runs were made to compare the commits, and do not undo the first.
 
 **Since then** a verdict no longer waits for the next tick's probes, and a doubt gets its probes sooner. [On the rig](../sick-switches.md#on-the-rig), 128 links of 128 were left within 122 ms, on cores that were 80% busy. That trial itself was not run again.
 
+On [another rig](../watched-links.md#results), with four busy cores, 449 onsets of 450 had a rank's verdict within 200 ms.
+
 **Fix.** None was tried. Run that trial on both sides of `c7314f8c` in turn, some hundreds of onsets each, on idle cores and on full ones.
