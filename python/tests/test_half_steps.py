@@ -424,3 +424,15 @@ def test_an_update_that_was_cut_short_gives_a_template_to_load_into(job, tmp_pat
 
     job.size, module, optimizer = 2, None, None
     assert all(job.run(main))
+
+
+@pytest.mark.parametrize("rate", [0, 0.0, None, "tensor"])
+def test_no_learning_rate_spares_an_update_that_was_cut_short(job, rate):
+    def main():
+        init()
+        optimizer = Stealthy(layers().parameters())
+        optimizer.param_groups[0]["lr"] = torch.tensor(0.0) if rate == "tensor" else rate
+        return is_refused(cut_short(optimizer).step)
+
+    job.size = 2
+    assert all(job.run(main))

@@ -8,6 +8,7 @@ import functools
 import inspect
 import math
 import sys
+import traceback
 import weakref
 from collections.abc import Callable
 from typing import Any, NoReturn
@@ -96,8 +97,7 @@ def _begin(optimizer: Any, args: tuple[Any, ...], named: dict[str, Any]) -> _Arg
     if _is_nested(optimizer):
         return None
     if optimizer in _half_made:
-        # PyTorch's checkpoints make a missing state by a step with no learning rate.
-        if any(group.get("lr", 1) for group in optimizer.param_groups):
+        if not _is_for_a_template():
             _refuse()
         _open.pop(optimizer, None)
         return None
@@ -131,6 +131,12 @@ def _is_nested(optimizer: Any) -> bool:
         if (frame := outer).f_code is wrapper.f_code and frame.f_locals.get("self") is optimizer:
             return True
     return False
+
+
+def _is_for_a_template() -> bool:
+    """PyTorch's checkpoints make a missing state by a step. Only its caller tells it from a real one."""
+    frames = (it for it, _ in traceback.walk_stack(sys._getframe()))
+    return any(it.f_code.co_name == "_init_optim_state" for it in frames)
 
 
 def _is_pytorchs(step: Any) -> bool:
