@@ -17,7 +17,10 @@ recognise something: the tensors in an output, a write by its version, or a clas
 | **The recovery finds the graphs** | Chosen |
 
 A backward pass begins at a tensor, and every tensor refers to its class. So `gc.get_referrers` gives all of them, and their graphs are walked once. A node raises if it feeds a parameter that
-a DDP has wrapped, or if it is a Python function, which may build more graph. A healthy step now does nothing at all.
+a DDP has wrapped, or if it is a Python function that leads to one. A healthy step now does nothing at all.
+
+Any other Python function may build more graph, as a reentrant checkpoint does. To refuse them all stopped unrelated models ([GA14](bugs/GA14-recover-refuses-graphs-that-no-ddp-has-touched.md)), and a list of harmless ones
+could not tell two checkpoints apart. So such a node sets a mark in autograd's state of its thread, which the passes that it begins inherit on any device, and a hook on the wrapped parameters raises under that mark.
 
 The search took 0.10, 0.10 and 0.10 s of processor time among 470,000 objects, with Transformers loaded and a graph of 500 layers, on a shared machine. Under `graywire.run` the imports are frozen, and are not searched.
 A tensor that only C++ holds is missed, and so is one that the program has itself frozen between its two passes.
@@ -31,6 +34,7 @@ A tensor that only C++ holds is missed, and so is one that the program has itsel
   It is still missed if the scheduler is older than the backend's import, or if the wrapper is no `Optimizer`. To its inner optimizer that is a program's own call after a whole step.
 - **A wrong guess:** that compiled steps had to be spared, since looking breaks their graph. A compiled step with a call was taken twice. And the graph was broken anyway, by PyTorch for its own optimizers and by the guard on FSDP2's gradients
   for the rest. With the exception and without, Adam had one graph of 38 operators.
+- **Another:** that a step with no learning rate is the one by which PyTorch makes a template's state. Real steps have none too ([GA12](bugs/GA12-a-step-with-no-learning-rate-is-taken-twice.md)), so its caller is looked for.
 
 A load lifts the refusal, also from an optimizer that has no other parameters, so a wrapper and what it wraps need not be told apart.
 
