@@ -71,6 +71,14 @@ def test_so_is_one_whose_loop_is_in_the_script_that_started_the_other(site):
     assert_refused(site)
 
 
+@pytest.mark.parametrize("shell", ["bash <{}", "cat {} | sh", "bash -s <{}"])
+def test_so_is_one_whose_loop_comes_on_a_shells_input(site, shell):
+    sweeps = {f"sweep{it}": LOOP.format(f"timeout 600 $PYTHON script.py {it}") for it in (0, 1)}
+    each = " & ".join(shell.format(f"{it}.sh") for it in sweeps)
+    start(site, SLIPS, all=f"{each} & wait", **sweeps)
+    assert_refused(site)
+
+
 OWN_SESSION = known("FA6: a loop that gives each run a new session looks like a server")
 
 

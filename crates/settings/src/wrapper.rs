@@ -7,6 +7,7 @@
 //! unnamed job again. See `journal/counting-runs.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::FileTypeExt;
 use std::sync::{Mutex, PoisonError};
 
 use graywire_os::Error;
@@ -89,7 +90,7 @@ impl Wrapper {
             scripts.extend(script.filter(|_| is_shell).map(|it| file_name(it)));
             // An interactive shell gives each command a process group.
             shares(if is_shell { GROUP } else { SESSION })
-                || is_shell && script.is_some()
+                || is_shell && (script.is_some() || reads_script(it.pid, &words))
                 || names_script
                 || it.environment.get("RANK") == Some(&rank.to_string())
         };
@@ -202,6 +203,15 @@ impl Runs {
             )
         })
     }
+}
+
+/// Whether a shell's commands come from a file, a pipe or a socket, as with `ssh host bash <<EOF`.
+fn reads_script(shell: u32, words: &[String]) -> bool {
+    let is_interactive =
+        |it: &String| it.starts_with('-') && !it.starts_with("--") && it.contains('i');
+    !words.iter().skip(1).any(is_interactive)
+        && std::fs::metadata(format!("/proc/{shell}/fd/0"))
+            .is_ok_and(|it| !it.file_type().is_char_device())
 }
 
 fn file_name(word: &str) -> String {
