@@ -24,6 +24,11 @@ MODULES = {
     "secret": "import secrets\n_it = secrets.randbits(60)\nvalue = lambda: _it",
     "by_pid": "import numpy, os\n_it = numpy.random.default_rng(os.getpid())\nvalue = _it.random",
     "by_clock": "import random, time\nvalue = random.Random(time.time_ns()).random",
+    "torchs": "import torch\n(_it := torch.Generator()).seed()\nvalue = lambda: _it.initial_seed()",
+    "held": "import os, random\n_it = [{0: random.Random(os.urandom(8))}]\n"
+    "value = lambda: _it[0][0].random()",
+    "enclosed": "import numpy, time\n"
+    "value = lambda it=numpy.random.RandomState(time.perf_counter_ns() % 2**32): it.rand()",
     "ranked": "import os\n_it = os.getenv('RANK', '0')\nvalue = lambda: _it",
     "importer": "from ranked import value",
     "by_name": "import importlib\nvalue = importlib.import_module('ranked').value",

@@ -4,13 +4,17 @@ An import that looks at its rank, or makes something that ranks must not share, 
 A child tries the imports first, since one cannot be taken back.
 """
 
+import _random
 import builtins
 import collections
 import contextlib
+import gc
+import hashlib
 import importlib
 import json
 import logging
 import os
+import pickle
 import random
 import sys
 import threading
@@ -19,7 +23,6 @@ import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from types import BuiltinMethodType, MethodType
 from typing import Any
 from unittest import mock
 
@@ -37,6 +40,8 @@ _ENTROPY = (os, "urandom"), (os, "getpid"), (time, "time"), (time, "time_ns")
 #: These draw only names. Transformers imports ``rich``, which numbers its styles from a random start.
 _NAMERS = "rich.style", "tempfile"
 
+#: The modules to preload, why packages are left out, and the states of the others' seeded generators.
+_Outcome = tuple[list[str], dict[str, str], dict[str, str]]
 #: The generators that imports have made, and given no seed.
 _unseeded: "weakref.WeakSet[random.Random]" = weakref.WeakSet()
 
@@ -45,7 +50,9 @@ def load(names: Sequence[str]) -> None:
     with _noting_seeds():
         for name in PRELOADED:
             importlib.import_module(name)
-        safe, reasons = _try_in_child(names) if names else ([], {})
+        safe, reasons, states = _try_in_child(names, None) if names else ([], {}, {})
+        if states:
+            safe, reasons, _ = _try_in_child(names, states)
         for name in safe:
             importlib.import_module(name)
     for package, reason in reasons.items():
@@ -76,13 +83,13 @@ def _noting_seeds() -> Iterator[None]:
         yield
 
 
-def _try_in_child(names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
+def _try_in_child(names: Sequence[str], before: dict[str, str] | None) -> _Outcome:
     ours, theirs = os.pipe()
     sys.stdout.flush()
     if not (pid := os.fork()):
         try:
             with open(theirs, "w") as pipe:
-                pipe.write(json.dumps(_Trial().run(names)) + "\n")
+                pipe.write(json.dumps(_Trial().run(names, before)) + "\n")
         except BaseException:
             sys.excepthook(*sys.exc_info())
         finally:
@@ -93,8 +100,8 @@ def _try_in_child(names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
     os.waitpid(pid, 0)
     if not answer:
         raise SystemExit(f"--preload {','.join(names)} could not be imported")
-    safe, reasons = json.loads(answer)
-    return safe, reasons
+    safe, reasons, states = json.loads(answer)
+    return safe, reasons, states
 
 
 def _unshareable() -> set[tuple[str, object]]:
@@ -123,8 +130,8 @@ class _Trial:
         #: The modules whose imports have read the clock, the process id or the system's entropy.
         self.varying: set[str] = set()
 
-    def run(self, names: Sequence[str]) -> tuple[list[str], dict[str, str]]:
-        """Gives the modules to preload in their place, and why packages are left out."""
+    def run(self, names: Sequence[str], before: dict[str, str] | None) -> _Outcome:
+        """Takes the states that an earlier trial has found. A seed from any source shows as a change."""
         self.watch()
         for name in names:
             importlib.import_module(name)
@@ -133,19 +140,22 @@ class _Trial:
             self.blame(thing[0], self.makers.get(thing, ()))
         for path in filter(os.path.exists, self.temporaries):
             self.blame("makes a temporary file", self.temporaries[path])
-        seeders = (_package(it) for it in self.varying if _has_seeded_generator(it))
+        states = _seeded_states([it for it in sys.modules if it not in self.earlier])
+        changed = (it for it in states if before is not None and before.get(it) != states[it])
+        seeders = map(_package, {*changed, *self.varying & states.keys()})
         self.blame("may seed a generator by the clock, its process or chance", seeders)
         waiting = list(self.reasons)
         while waiting:
             package = waiting.pop()
             waiting += self.importers[package] - self.reasons.keys()
             self.blame(f"imports {package}", self.importers[package])
+        states = {name: it for name, it in states.items() if _package(name) not in self.reasons}
         if not self.reasons:
-            return list(names), {}
+            return list(names), {}, states
         specs = {name: getattr(it, "__spec__", None) for name, it in list(sys.modules.items())}
         real = (it for it, spec in specs.items() if spec and spec.name == it and spec.has_location)
         new = (it for it in real if it not in self.earlier)
-        return [it for it in new if _package(it) not in self.reasons], self.reasons
+        return [it for it in new if _package(it) not in self.reasons], self.reasons, states
 
     def watch(self) -> None:
         load, load_by_name = builtins.__import__, importlib.import_module
@@ -233,11 +243,35 @@ class _Trial:
             self.reasons.setdefault(package, reason)
 
 
-def _has_seeded_generator(module: str) -> bool:
-    values = list(getattr(sys.modules.get(module), "__dict__", {}).values())
-    values += [it.__self__ for it in values if type(it) in (MethodType, BuiltinMethodType)]
-    kinds = random.Random, np.random.Generator, np.random.RandomState, torch.Generator
-    return any(issubclass(type(it), kinds) and not _is_unseeded(it) for it in values)
+def _seeded_states(modules: Sequence[str]) -> dict[str, str]:
+    """A digest for each of these modules that holds seeded generators, however deep.
+
+    What several hold counts for the first, whose import has ended first.
+    """
+    spaces = {name: getattr(it, "__dict__", {}) for name, it in list(sys.modules.items())}
+    shared = torch.default_generator, vars(np.random)["get_bit_generator"]()
+    seen, digests = set(map(id, [*shared, *sys.modules.values(), *spaces.values()])), {}
+    for name in modules:
+        held = [spaces[name]]
+        for holder in held:
+            for it in gc.get_referents(holder):
+                if id(it) not in seen:
+                    seen.add(id(it))
+                    held.append(it)
+        if states := sorted(filter(None, map(_seeded_state, held))):
+            digests[name] = hashlib.sha256(b"".join(states)).hexdigest()
+    return digests
+
+
+def _seeded_state(it: Any) -> bytes | None:
+    if issubclass(kind := type(it), np.random.BitGenerator):
+        return pickle.dumps(it.state)
+    if issubclass(kind, torch.Generator):
+        return bytes(it.get_state().numpy())
+    is_pythons = issubclass(kind, random.Random) and not issubclass(kind, random.SystemRandom)
+    return (
+        pickle.dumps(_random.Random.getstate(it)) if is_pythons and not _is_unseeded(it) else None
+    )
 
 
 def _is_unseeded(generator: Any) -> bool:
