@@ -21,8 +21,8 @@ use super::socket::DatagramSocket;
 
 /// For how long the routing table is believed of an address that is guessed at, or silent.
 const ROUTE_LIFETIME: Duration = Duration::from_millis(100);
-/// The same for the table of neighbours, which may be long. It is also the time between guesses.
-const TABLE_LIFETIME: Duration = Duration::from_millis(250);
+/// The same for its entry in the table of neighbours. It is also the time between guesses.
+const ENTRY_LIFETIME: Duration = Duration::from_millis(250);
 /// ARP has had its answer by then, if one comes.
 const ANSWER_TIME: Duration = Duration::from_millis(10);
 /// The kernel goes on asking for 3 s, once a second.
@@ -34,9 +34,6 @@ const HARMLESS_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct Neighbours {
     addresses: FxHashMap<Ipv4Addr, Address>,
-    /// Whether ARP has found each address that it has been asked for, and until when that is believed.
-    table: FxHashMap<Ipv4Addr, bool>,
-    table_until: Time,
     /// How many more guesses may be tried before `guesses_until`.
     guesses: usize,
     guesses_until: Time,
@@ -46,6 +43,9 @@ pub struct Neighbours {
 struct Address {
     is_guessed: bool,
     route_until: Time,
+    /// Whether ARP has found it, if it has been asked to, and until when that is believed.
+    entry: Option<bool>,
+    entry_until: Time,
     asked_until: Time,
     was_found: bool,
     /// Whether a knock has left no entry, and none has been seen since.
@@ -77,23 +77,23 @@ impl Neighbours {
         if is_harmless {
             return true;
         }
-        if now >= self.table_until {
-            (self.table, self.table_until) = (read_table(socket), now + TABLE_LIFETIME);
+        if now >= it.entry_until {
+            (it.entry, it.entry_until) = (socket.arp_entry(ip), now + ENTRY_LIFETIME);
         }
         // One that needs no ARP, or is behind a router, has no entry.
-        let entry = self.table.get(&ip).copied();
+        let entry = it.entry;
         it.is_routed &= entry.is_none();
         it.was_found = entry.unwrap_or(!it.is_guessed || it.is_routed);
         if !it.was_found && now >= it.asked_until && (!it.is_guessed || self.may_guess(now)) {
             if socket.knock(to).is_ok() && entry.is_none() {
                 // The kernel makes an entry before the send returns.
-                self.table = read_table(socket);
-                it.is_routed = !self.table.contains_key(&ip);
+                it.entry = socket.arp_entry(ip);
+                it.is_routed = it.entry.is_none();
                 it.was_found = it.is_routed;
             }
             it.asked_until = now + ASKING_TIME;
             if it.is_guessed {
-                self.table_until = self.table_until.min(now + ANSWER_TIME);
+                it.entry_until = it.entry_until.min(now + ANSWER_TIME);
             }
         }
         self.addresses.insert(ip, it);
@@ -105,23 +105,8 @@ impl Neighbours {
     fn may_guess(&mut self, now: Time) -> bool {
         if now >= self.guesses_until {
             let right = self.addresses.values().filter(|it| it.is_guessed && it.was_found);
-            (self.guesses, self.guesses_until) = (1 + right.count(), now + TABLE_LIFETIME);
+            (self.guesses, self.guesses_until) = (1 + right.count(), now + ENTRY_LIFETIME);
         }
         self.guesses.checked_sub(1).inspect(|&left| self.guesses = left).is_some()
     }
-}
-
-/// Netlink would wait for whoever is changing any network of the machine, and this file does not.
-fn read_table(socket: &DatagramSocket) -> FxHashMap<Ipv4Addr, bool> {
-    let text = std::fs::read_to_string("/proc/thread-self/net/arp").unwrap_or_default();
-    let (interface, mut table) = (socket.interface(), FxHashMap::default());
-    for line in text.lines() {
-        if let [ip, _, flags, _, _, device] = Vec::from_iter(line.split_whitespace())[..]
-            && let Ok(ip) = ip.parse()
-            && interface.as_ref().is_none_or(|it| it == device)
-        {
-            *table.entry(ip).or_default() |= flags != "0x0";
-        }
-    }
-    table
 }

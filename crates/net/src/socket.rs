@@ -6,7 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use graywire_os::fork::Unshared;
-use graywire_os::{now, ports};
+use graywire_os::{cables, now, ports};
 use graywire_wire::Time;
 use nix::errno::Errno;
 use nix::sys::socket::{
@@ -243,6 +243,24 @@ impl DatagramSocket {
         let socket = self.on_another_port()?;
         socket.leave_as(self);
         socket.udp.send_to(&[], to).map(drop)
+    }
+
+    /// Whether ARP has found a neighbour on the way out, or `None` if it has not been asked to.
+    ///
+    /// It asks for that entry alone. To list the table takes the square of its length, under a lock that all namespaces share.
+    pub(super) fn arp_entry(&self, to: Ipv4Addr) -> Option<bool> {
+        let way_out = || cables::way_out(self.address().ok()?.ip(), to.into());
+        let name = self.interface().or_else(way_out)?;
+        // SAFETY: it has only integers.
+        let mut request: libc::arpreq = unsafe { std::mem::zeroed() };
+        request.arp_pa.sa_family = libc::AF_INET as _;
+        // The port comes before the address.
+        request.arp_pa.sa_data[2..6].copy_from_slice(&to.octets().map(|it| it as _));
+        request.arp_dev.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as _);
+        // SAFETY: the call reads and writes one request.
+        let status =
+            unsafe { libc::ioctl(self.udp.as_raw_fd(), libc::SIOCGARP as _, &mut request) };
+        (status == 0).then_some(request.arp_flags & libc::ATF_COM != 0)
     }
 
     /// How much has yet to leave the host, counting the kernel's overhead.

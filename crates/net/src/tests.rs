@@ -7,6 +7,9 @@ use nix::sys::socket::{setsockopt, sockopt};
 
 use super::*;
 
+#[path = "../../graywire/tests/skipping/mod.rs"]
+mod skipping;
+
 const WIRING: NicConfig = NicConfig {
     key: Key([1; 16]),
     endpoint: 0,
@@ -85,4 +88,38 @@ fn a_threads_sockets_have_one_port_where_they_can() {
     let sockets = DatagramSocket::bind_each(addresses.into_iter(), None).unwrap();
     let ports = Vec::from_iter(sockets.iter().map(|it| it.address().unwrap().port()));
     assert!(ports[..3] == [ports[0]; 3] && ports[3] != ports[0], "{ports:?}");
+}
+
+fn ip(script: &str) -> bool {
+    let command = format!("ip -batch - <<END\n{script}\nEND");
+    std::process::Command::new("sh").args(["-c", &command]).status().unwrap().success()
+}
+
+fn bytes_read() -> usize {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_neighbour_is_looked_up_without_reading_all_the_others() {
+    if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
+        return skipping::skip("there is no network of its own");
+    }
+    assert!(ip("link add name near up type veth peer name far\nlink set dev far up"));
+    assert!(ip("address add 10.0.0.1/24 dev near"));
+    let known = |it: u32| std::net::Ipv4Addr::from(0x0a01_0000 + it);
+    let entry = |it| format!("neigh add {} lladdr 02:00:00:00:00:01 dev near\n", known(it));
+    assert!(ip(&String::from_iter((1..=1000).map(entry))));
+    let socket = DatagramSocket::bind(([10, 0, 0, 1], 0).into()).unwrap();
+    socket.leave_by(Some("near"));
+
+    // No route leads to any of these, so each is admitted only if ARP has found it.
+    let (mut neighbours, before) = (Neighbours::default(), bytes_read());
+    let mut admits = |it| neighbours.admit(now(), &socket, (known(it), 9).into(), false);
+    assert_eq!([1, 1000, 1001].map(&mut admits), [true, true, false]);
+    assert!(bytes_read() - before < 1000);
+    assert_eq!(
+        [1, 1001, 1002].map(|it| socket.arp_entry(known(it))),
+        [Some(true), Some(false), None]
+    );
 }
