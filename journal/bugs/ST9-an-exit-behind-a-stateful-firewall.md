@@ -8,7 +8,7 @@
 
 **Cause.** Liveness connections are idle. The firewall forgot them, and then dropped their FIN.
 
-**Fix.** The kernel sends a keepalive on each, every 2 s, also while its process is paused. A kernel whose keepalives lapse sends a signed reset, which a cut of one direction would let through.
+**Fix.** The kernel sends a keepalive on each, every [2 to 20 s](AS2-keepalives-are-half-of-a-large-jobs-packets.md), also while its process is paused. A kernel whose keepalives lapse sends a signed reset, which a cut of one direction would let through.
 So a running rank turns them off after half an hour of silence, before they lapse, and [a reset alone is no exit](X7004-a-destroyed-socket-passes-for-an-exit.md).
 
 To write the status again and again was rejected. A paused rank would then die with something unread, and its reset would lose its last votes.

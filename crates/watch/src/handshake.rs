@@ -44,6 +44,10 @@ use super::will::Will;
 pub const ORPHAN_LIFE: Duration = Duration::from_secs(3600);
 /// How a dial ends if the port is held by another process than was meant.
 pub const ANOTHER_PROCESS: ErrorKind = ErrorKind::NotFound;
+/// So many of a rank's connections have a keepalive in each [`PATIENCE`], however many it has.
+const KEEPALIVES: usize = 8;
+/// Unless one would then be idle for longer than this, which some firewalls would not remember.
+const LONGEST_IDLE: Duration = Duration::from_secs(20);
 const NONCE_BYTES: usize = 16;
 const MARK_BYTES: usize = 4;
 const PROOF_BYTES: usize = 8;
@@ -88,6 +92,8 @@ pub struct Connection {
     is_sealed: bool,
     /// When all that it had written was last seen to be acknowledged.
     clear_at: Time,
+    /// The time between its keepalives.
+    idle: Duration,
     /// Whom this end dialled, if it did, and on which rail.
     pub target: Option<(Process, usize)>,
 }
@@ -128,6 +134,7 @@ impl Connection {
             will: None,
             is_sealed: false,
             clear_at: now(),
+            idle: PATIENCE,
             target,
         }
     }
@@ -352,6 +359,14 @@ impl Connection {
         }
     }
 
+    /// Spaces its keepalives for a rank that has so many connections.
+    pub fn share_keepalives(&mut self, connections: usize) {
+        let idle = (PATIENCE * connections.div_ceil(KEEPALIVES) as u32).min(LONGEST_IDLE);
+        if std::mem::replace(&mut self.idle, idle) != idle && self.peer().is_some() {
+            self.keep_alive();
+        }
+    }
+
     pub fn needs_renewing(&self) -> bool {
         self.peer().is_some() && self.signing_key.is_some()
     }
@@ -366,7 +381,7 @@ impl Connection {
     /// cut, before their lapse would end the connection.
     fn keep_alive(&self) {
         let (seconds, is_wanted) =
-            (PATIENCE.as_secs() as u32, silence(&self.socket) < ORPHAN_LIFE / 2);
+            (self.idle.as_secs() as u32, silence(&self.socket) < ORPHAN_LIFE / 2);
         let _ = socket::setsockopt(&self.socket, sockopt::TcpKeepIdle, &seconds);
         let _ = socket::setsockopt(&self.socket, sockopt::TcpKeepInterval, &seconds);
         let _ = socket::setsockopt(&self.socket, sockopt::KeepAlive, &is_wanted);

@@ -180,6 +180,8 @@ impl LivenessConnections {
             self.renew_at = now() + RENEWAL_INTERVAL;
         }
         self.dial();
+        let count = self.connections.len();
+        self.connections.iter_mut().for_each(|it| it.share_keepalives(count));
         self.release_waiters();
     }
 

@@ -504,3 +504,28 @@ fn known_issue_a_handshake_that_a_new_address_interrupts_stays_open() {
     }
     assert_eq!(dialler.connections.len(), 1, "it stays open");
 }
+
+#[test]
+fn a_ranks_keepalives_do_not_grow_with_its_connections() {
+    let Pair { mut listener, inbox, .. } = Pair::proving();
+    let address = listener.connections[0].socket.local_addr().unwrap();
+    let mut diallers = Vec::new();
+    for (count, seconds) in [(4, 2), (32, 8), (100, 20)] {
+        while diallers.len() < count {
+            let own = Process { rank: 2 + diallers.len() as u32, incarnation: 0 };
+            let socket = TcpStream::connect(address).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            let (mut dialler, began) = (Connection::dialled(socket, LISTENER, 0), now());
+            while !listener.connections.iter().any(|it| it.peer() == Some(own)) {
+                assert!(now() - began < Duration::from_secs(30));
+                listener.serve(&|_| true, &inbox);
+                dialler.hear(Credentials { key: KEY, own, votes: Votes::default() }).unwrap();
+            }
+            diallers.push(dialler);
+        }
+        listener.serve(&|_| true, &inbox);
+        for it in listener.connections.iter().filter(|it| it.peer().is_some()) {
+            assert_eq!(socket::getsockopt(&it.socket, socket::sockopt::TcpKeepIdle), Ok(seconds));
+        }
+    }
+}
