@@ -18,8 +18,6 @@ use crate::signal::Size;
 
 /// What one or two tests may take at once.
 const BURST: Duration = Duration::from_millis(200);
-/// The deadline needs 2,300 probes a second from each NIC. At this cost they take 15% of the time.
-const SCARCE: Duration = Duration::from_micros(65);
 /// The part of the time that probes may always have, unless the path is scarce.
 const LEAST_SHARE: f32 = 0.007;
 /// On a scarce path, the part of the time or of payload's frames that tests have, and the part of
@@ -75,7 +73,7 @@ impl Budget {
     }
 
     pub fn is_scarce(&self) -> bool {
-        !self.gauge.is_known && (self.is_jammed || self.gauge.together() > SCARCE)
+        self.is_jammed || self.gauge.is_dear()
     }
 
     /// How many of this server's NICs share the bottleneck.

@@ -17,6 +17,8 @@ use crate::signal::{SMALL_BYTES, Size};
 
 /// No kernel takes less to send a datagram and to receive its echo.
 const LEAST_COST: Duration = Duration::from_micros(5);
+/// The deadline needs 2,300 probes a second from each NIC. At this cost they take 15% of the time.
+const DEAR: Duration = Duration::from_micros(65);
 /// Each estimate is made from so many trains.
 const SAMPLES: usize = 7;
 /// A train that waited for longer than those of so many servers would take has met something else.
@@ -73,12 +75,14 @@ pub(crate) struct Gauge {
     spacings: [Samples; 2],
     /// The spacing of small probes, however short.
     spacing: Duration,
-    /// How many times that cost rounds have taken, for each [`Timing`].
+    /// What rounds have taken for each echo, in seconds, for each [`Timing`].
     waits: [Samples; 2],
+    /// The spacing when the last of them was timed in a pause.
+    timed_cost: Duration,
     /// How many NICs each padded train has suggested to share the bottleneck.
     guesses: Samples,
-    /// How many times its cost a probe takes when all send together.
-    sharers: f32,
+    /// What a probe took then, when all sent together.
+    wait: Duration,
     /// How many small probes have the bytes of a full one.
     small_in_full: u32,
 }
@@ -96,18 +100,26 @@ impl Gauge {
             spacing: Duration::ZERO,
             waits: Default::default(),
             guesses: Samples::default(),
-            sharers: if rate.is_some() { 1.0 } else { links as f32 },
+            wait: if rate.is_some() { Duration::ZERO } else { LEAST_COST * links as u32 },
+            timed_cost: LEAST_COST,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
         }
     }
 
     /// Takes the spacing of a train's echoes. A wait for a core only ever adds to it, so the estimate is low,
-    /// and on a wire, which does not vary, the least.
+    /// and on a wire, which does not vary, the least. But a dear path may let a burst through
+    /// unhindered, so there it is high.
     pub fn measure(&mut self, size: Size, spacing: Duration) {
         if self.is_known {
             return;
         }
-        let part = if self.is_wire() && size == Size::Small { 0.0 } else { 0.3 };
+        let part = if self.is_wire() && size == Size::Small {
+            0.0
+        } else if self.is_dear() {
+            0.7
+        } else {
+            0.3
+        };
         let samples = &mut self.spacings[size as usize];
         samples.add(spacing.as_secs_f32());
         let spacing = Duration::from_secs_f32(samples.quantile(part).unwrap_or_default());
@@ -126,22 +138,28 @@ impl Gauge {
         let base =
             if self.is_measured() || round.timing == Timing::Quiet { base } else { Duration::ZERO };
         let each = (round.took.saturating_sub(base) / round.echoes).min(most);
-        let wait = each.div_duration_f32(self.costs[0]).max(1.0);
-        self.waits[round.timing as usize].add(wait);
+        let (cost, links) = (self.costs[0], self.links);
+        self.waits[round.timing as usize].add(each.as_secs_f32());
         if round.timing == Timing::Padded {
-            self.guesses.add(if round.is_by_bytes { 1.0 } else { wait.max(self.links as f32) });
+            let guess = each.div_duration_f32(cost).max(links as f32);
+            self.guesses.add(if round.is_by_bytes { 1.0 } else { guess });
         }
         // The guess counts as one round, so that one lucky train does not undo it.
         let mut quiet = self.waits[Timing::Quiet as usize].clone();
-        quiet.0.extend(self.guess().filter(|_| !self.is_settled()));
+        quiet
+            .0
+            .extend(self.guess().filter(|_| !self.is_settled()).map(|it| it * cost.as_secs_f32()));
+        let wait = Duration::from_secs_f32(quiet.quantile(0.5).unwrap_or_default());
         // A long wait on a wire is more likely for a core than for other servers.
-        let most = if self.is_wire() { self.links as f32 } else { f32::MAX };
-        self.sharers = quiet.quantile(0.5).unwrap_or(self.sharers).min(most);
+        (self.wait, self.timed_cost) =
+            (if self.is_wire() { wait.min(cost * links) } else { wait }, cost);
     }
 
     /// What a small probe takes when all send together, beside the job's payload.
     pub fn loaded(&self) -> Duration {
-        self.costs[0].mul_f32(self.waits[Timing::Padded as usize].quantile(0.5).unwrap_or(1.0))
+        Duration::from_secs_f32(
+            self.waits[Timing::Padded as usize].quantile(0.5).unwrap_or_default(),
+        )
     }
 
     /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor
@@ -169,6 +187,11 @@ impl Gauge {
         self.guesses.quantile(0.49)
     }
 
+    /// Whether the evidence for the deadline would take too much of the path.
+    pub fn is_dear(&self) -> bool {
+        !self.is_known && self.together() > DEAR
+    }
+
     fn is_wire(&self) -> bool {
         self.guess() == Some(1.0)
     }
@@ -186,7 +209,9 @@ impl Gauge {
     /// What a small probe takes when all send together, by this NIC's trains. Until a round has
     /// shown otherwise, all of the server's NICs are taken to share one bottleneck.
     pub fn own(&self) -> Duration {
-        self.costs[0].mul_f32(self.sharers)
+        // A machine may have slowed since then. Only a round can show that it has not.
+        let growth = self.costs[0].div_duration_f32(self.timed_cost).max(1.0);
+        self.wait.mul_f32(growth).max(self.costs[0])
     }
 
     /// The same, by the server's. One NIC may always be the first in the queue, or have a queue of its own.

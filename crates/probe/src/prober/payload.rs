@@ -123,8 +123,7 @@ impl Prober {
         // On a link of known rate they wait for a pause, in which several reflectors need them all.
         let (judge, is_large) = (&self.judge, size == Size::Full);
         let way = &judge.traffic.ways[way_of(direction)];
-        // Agents would show a gray cable, so a lone loss is not worth thousands of probes.
-        if self.activity.is_watched && way.ledger.height() < TO_DOUBT {
+        if self.is_sparing() && way.ledger.height() < TO_DOUBT {
             return;
         }
         let is_spared = match self.config.rate {
