@@ -396,6 +396,10 @@ impl Judge {
                 self.siblings.ask(kind);
             }
         }
+        let asked_at = self.tests[kind].as_ref().and_then(|it| it.asked_at);
+        if failure.zip(asked_at).is_some_and(|(loss, at)| self.awaits_budget(now, at, loss)) {
+            self.tests[kind].iter_mut().for_each(|it| it.renew(now));
+        }
         let Some(test) = &self.tests[kind] else { return };
         let failure = failure.filter(|&it| self.may_fail(now, kind, test, it));
         if failure.is_some_and(|it| self.is_belied(kind, it)) {
@@ -489,10 +493,9 @@ impl Judge {
         let Some(asked_at) = test.asked_at else { return false };
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let is_heavy = loss_ppm as f32 >= HEAVY_LOSS * 1e6;
-        // Unless their payload is clean, the budget must have let them send enough to show such a loss.
-        let probes = CONTROL_PROBES.min(3e6 / loss_ppm as f32);
-        let awaits_siblings = self.siblings.usual_payload() != Record::Clean
-            && now < asked_at + self.budget.wait_for(probes)
+        let awaits_siblings = self.awaits_budget(now, asked_at, loss_ppm)
+            // There they share one control between them, so that each sees few of its losses.
+            || self.budget.is_scarce() && self.siblings.lose_somewhere()
             || self.siblings.are_choked()
             || self.siblings.begin_to_lose()
             // Their averages take a few trains to follow an onset.
@@ -509,6 +512,20 @@ impl Judge {
         now >= asked_at + wait && !(self.is_in_service() && (awaits_siblings || awaits_reflector))
     }
 
+    /// Whether the budget has yet to let the others send enough to show a loss of `loss_ppm`. Clean
+    /// payload shows as much for nothing.
+    fn awaits_budget(&self, now: Time, asked_at: Time, loss_ppm: u32) -> bool {
+        let probes = self.control_probes().min(3e6 / loss_ppm as f32);
+        self.siblings.usual_payload() != Record::Clean
+            && now < asked_at + self.budget.wait_for(probes)
+    }
+
+    /// How many probes this NIC sends as another's control.
+    fn control_probes(&self) -> f32 {
+        let others = if self.budget.is_scarce() { self.budget.gauge.links.max(2) - 1 } else { 1 };
+        CONTROL_PROBES / others as f32
+    }
+
     /// Whether a test has just shown that this link loses nothing of what it sends.
     pub fn is_cleared(&self, now: Time) -> bool {
         now < self.cleared_until
@@ -522,7 +539,8 @@ impl Judge {
     pub fn open_controls(&mut self, now: Time, kinds: u8) {
         for kind in (0..KINDS).filter(|kind| kinds >> kind & 1 == 1) {
             self.open(now, Size::BOTH[kind / 2], WAYS[kind % 2]);
-            self.tests[kind].iter_mut().for_each(|test| test.owed_probes = CONTROL_PROBES);
+            let probes = self.control_probes();
+            self.tests[kind].iter_mut().for_each(|test| test.owed_probes = probes);
         }
     }
 

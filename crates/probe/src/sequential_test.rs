@@ -216,6 +216,11 @@ impl SequentialTest {
         old.for_each(|(_, it)| it.worst = it.all);
     }
 
+    /// Has a failure stand while it waits for its controls.
+    pub fn renew(&mut self, now: Time) {
+        self.lost_at = now;
+    }
+
     pub fn forget_all(&mut self) {
         Vec::from_iter(self.targets()).into_iter().for_each(|it| self.forget(it));
     }

@@ -225,6 +225,15 @@ impl Siblings {
         }
     }
 
+    /// Whether over a quarter of those in service lose probes or payload.
+    pub fn lose_somewhere(&self) -> bool {
+        let fit = self.others.values().filter(|it| !it.1).map(|it| it.0);
+        let loses = |it: &Report| {
+            it.payload == Record::Losing || it.rates.iter().any(|&it| it > RESOLUTION)
+        };
+        4 * fit.clone().filter(loses).count() > fit.count()
+    }
+
     pub fn lose_any(&self) -> bool {
         self.usual_loss(0) > RESOLUTION
     }

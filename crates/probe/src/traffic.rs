@@ -89,6 +89,11 @@ impl Way {
         !may_wait && !is_overflow
     }
 
+    /// Whether a gray link would lose its next frame of payload within about half a second.
+    pub fn is_steady(&self) -> bool {
+        self.frames[1] * 50.0 * (TOLERATED + EXCESS) >= 1.0
+    }
+
     fn note_loss(&mut self, server: u32, frames: u32, size: Size) {
         let is_elsewhere = std::mem::replace(&mut self.last, server) != server;
         if size == Size::Full {

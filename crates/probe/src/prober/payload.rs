@@ -123,7 +123,9 @@ impl Prober {
         // On a link of known rate they wait for a pause, in which several reflectors need them all.
         let (judge, is_large) = (&self.judge, size == Size::Full);
         let way = &judge.traffic.ways[way_of(direction)];
-        if self.is_sparing() && way.ledger.height() < TO_DOUBT {
+        // Agents would show a gray cable, and steady payload will soon make a case or clear the link.
+        let can_wait = self.activity.is_watched || judge.budget.is_scarce() && way.is_steady();
+        if can_wait && way.ledger.height() < TO_DOUBT {
             return;
         }
         let is_spared = match self.config.rate {
