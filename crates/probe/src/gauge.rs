@@ -72,7 +72,8 @@ pub(crate) struct Gauge {
     pub is_known: bool,
     /// The median of what the server's NICs have found for [`own`](Self::own).
     pub usual: Duration,
-    spacings: [Samples; 2],
+    spacings: Samples,
+    has_timed_full: bool,
     /// The spacing of small probes, however short.
     spacing: Duration,
     /// What rounds have taken for each echo, in seconds, for each [`Timing`].
@@ -96,7 +97,8 @@ impl Gauge {
             links: links as u32,
             is_known: rate.is_some(),
             usual: Duration::ZERO,
-            spacings: Default::default(),
+            spacings: Samples::default(),
+            has_timed_full: false,
             spacing: Duration::ZERO,
             waits: Default::default(),
             guesses: Samples::default(),
@@ -113,22 +115,24 @@ impl Gauge {
         if self.is_known {
             return;
         }
-        let part = if self.is_wire() && size == Size::Small {
-            0.0
-        } else if self.is_dear() {
-            0.7
-        } else {
-            0.3
-        };
-        let samples = &mut self.spacings[size as usize];
-        samples.add(spacing.as_secs_f32());
-        let spacing = Duration::from_secs_f32(samples.quantile(part).unwrap_or_default());
-        let [small, full] = &mut self.costs;
-        match size {
-            Size::Small => (self.spacing, *small) = (spacing, spacing.max(LEAST_COST)),
-            Size::Full => *full = spacing.min(*small * self.small_in_full),
+        let [small, full] = self.costs;
+        if size == Size::Full {
+            // This one says which delays show an empty queue, so a few slow trains must not raise it by much.
+            let is_first = !std::mem::replace(&mut self.has_timed_full, true);
+            let most = if is_first { full.max(small * self.small_in_full) } else { full * 33 / 32 };
+            self.costs[1] = spacing.clamp(full * 13 / 16, most).max(small);
+            return;
         }
-        *full = (*full).max(*small);
+        let part = match (self.is_wire(), self.is_dear()) {
+            (true, _) => 0.0,
+            (_, false) => 0.3,
+            (_, true) => 0.7,
+        };
+        self.spacings.add(spacing.as_secs_f32());
+        self.spacing = Duration::from_secs_f32(self.spacings.quantile(part).unwrap_or_default());
+        let small = self.spacing.max(LEAST_COST);
+        self.costs =
+            [small, if self.has_timed_full && !self.is_dear() { full } else { full.max(small) }];
     }
 
     /// Takes a timed train, on a path whose round trip is at least `base`.

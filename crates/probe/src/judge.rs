@@ -204,6 +204,15 @@ impl Judge {
 
     /// Who is to get the next train of `size`, for the test that has come furthest.
     pub fn next_target(&self, size: Size, is_ready: impl Fn(&Session) -> bool) -> Option<usize> {
+        // A test of large probes may be waiting for small ones to its lone reflector.
+        let waits = |it: &&SequentialTest| it.clean_small.is_some_and(|it| it < CONTROL_PROBES);
+        let lone =
+            self.open_tests(Size::Full).map(|it| it.1).filter(waits).flat_map(|it| it.targets());
+        if let Some(lone) =
+            lone.filter(|_| size == Size::Small).find(|&it| is_ready(&self.sessions[it]))
+        {
+            return Some(lone);
+        }
         let (test, rates) = self.furthest(size)?;
         // One that has lost enough, but only in late trains, may be borne out by the others.
         let awaited = |target: usize| self.sessions[target].awaited(size);
