@@ -20,7 +20,7 @@ After the whole network had lost 30% for 0.5 s, a link that lost 1% was named af
 | No ban | Once, before the backoff | 2.7 to 3.8 s |
 | **The lower threshold lapses** | After 4.7 to 6.0 s | Not run |
 
-**What is left.** The price halves in 0.5 s, so from its greatest it takes 4 s to fall. A quicker fall was not tried, since only a model could show that a real jam does not then return.
+**What is left.** [One budget](../one-budget.md) has since replaced the backoff and its file. A gray link is still late just after a loss on all links, since verdicts wait 0.5 s for a jam, and the network then counts as lossy.
 
 **Test.** `crates/probe/tests/watch.rs`: `a_backoff_ends_though_the_better_link_still_loses`, and `known_issue_just_after_a_backoff_a_gray_link_is_left_late`.
 

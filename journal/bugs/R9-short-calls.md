@@ -27,6 +27,7 @@ or eight NICs, but only if partial sums and results overlap wholly. With no over
 None holds on every shape, even in a simulation that charges nothing for a message, so none was kept. Two cases are impossible: a call with fewer pieces than NICs, in which some relay carries
 two and so takes up to twice as long; and nearly so, two servers, whose 8/7 = 1.143 leaves 0.6%.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `a_short_call_on_a_ring_is_pipelined`, `a_short_call_in_direct_mode_is_pipelined`, `a_short_call_in_two_levels_is_cheap`, `a_short_call_on_four_nics_is_cheap`, `a_short_call_among_three_servers_of_eight_nics_is_cheap`, and `known_issue_a_short_call_among_three_servers_of_four_nics_is_dear`.
+**Test.** `lab/sim/tests/gray_links.rs`: `a_short_call_on_a_ring_is_pipelined`, `a_short_call_in_direct_mode_is_pipelined`, `a_short_call_in_two_levels_is_cheap`, `a_short_call_on_four_nics_is_cheap`, and, expected to fail, `known_issue_so_is_a_short_call_among_three_servers_of_eight_nics` and `known_issue_a_short_call_among_three_servers_of_four_nics_is_dear`.
+The first of those two once passed by its seed: on 32 fresh seeds `1e806cca` cost 1.16 to 1.33 times, and later code 1.16 to 1.34.
 
 **Cost.** Up to eight times the messages in short calls beside a much weaker server, and twice as many in such a direct job's. The simulator charges nothing for those, and their processor time on real ranks was not measured.
