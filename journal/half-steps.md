@@ -33,7 +33,7 @@ A tensor that only C++ holds is missed, and so is one that the program has itsel
 - PyTorch runs no hooks for a class that skips its base's constructor. `Optimizer.__init_subclass__` now wraps every `step`, before a scheduler can bind it ([FD12](bugs/FD12-a-scheduler-hides-a-step-from-the-guard.md)).
   It is still missed if the scheduler is older than the backend's import, or if the wrapper is no `Optimizer`. To its inner optimizer that is a program's own call after a whole step.
 - **A wrong guess:** that compiled steps had to be spared, since looking breaks their graph. A compiled step with a call was taken twice. And the graph was broken anyway, by PyTorch for its own optimizers and by the guard on FSDP2's gradients
-  for the rest. With the exception and without, Adam had one graph of 38 operators.
+  for the rest. With the exception and without, Adam had one graph of 38 operators. A program's own step is one graph too, but [cannot be part of a larger one](bugs/GA20-the-hooks-keep-an-optimizer-from-being-compiled.md).
 - **Another:** that a step with no learning rate is the one by which PyTorch makes a template's state. Real steps have none too ([GA12](bugs/GA12-a-step-with-no-learning-rate-is-taken-twice.md)), so its caller is looked for.
 
 A load lifts the refusal, also from an optimizer that has no other parameters, so a wrapper and what it wraps need not be told apart.

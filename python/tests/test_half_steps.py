@@ -22,6 +22,7 @@ from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import SGD
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.checkpoint import checkpoint
 
 import graywire.torch
@@ -432,6 +433,22 @@ def test_no_learning_rate_spares_an_update_that_was_cut_short(job, rate):
         init()
         optimizer = Stealthy(layers().parameters())
         optimizer.param_groups[0]["lr"] = torch.tensor(0.0) if rate == "tensor" else rate
+        return is_refused(cut_short(optimizer).step)
+
+    job.size = 2
+    assert all(job.run(main))
+
+
+@pytest.mark.parametrize("is_global", [False, True])
+def test_an_update_lasts_until_its_last_hook_has_returned(job, is_global):
+    def main():
+        init()
+        (optimizer := SGD(layers().parameters())).step()
+        own = optimizer.register_step_post_hook
+        (register_optimizer_step_post_hook if is_global else own)(lambda *_: dist.barrier())
+        optimizer.step()
+        graywire.torch.recover(0)
+        optimizer.step()
         return is_refused(cut_short(optimizer).step)
 
     job.size = 2

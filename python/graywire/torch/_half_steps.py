@@ -96,6 +96,8 @@ def _parameters(optimizer: Any) -> set[int]:
 def _begin(optimizer: Any, args: tuple[Any, ...], named: dict[str, Any]) -> _Arguments | None:
     if _is_nested(optimizer):
         return None
+    _stay_last()
+    _keep_compilable(type(optimizer).step)
     if optimizer in _half_made:
         if not _is_for_a_template():
             _refuse()
@@ -122,6 +124,20 @@ def _begin(optimizer: Any, args: tuple[Any, ...], named: dict[str, Any]) -> _Arg
 def _end(optimizer: Any, *_: Any) -> None:
     if not _is_nested(optimizer) and optimizer in _open:
         _forget(optimizer)
+
+
+def _stay_last() -> None:
+    """The step lasts until its last hook has returned, and the program may add one at any time."""
+    hooks: Any = _ending.hooks_dict_ref()
+    if _ending.id in hooks and next(reversed(hooks)) != _ending.id:
+        hooks.move_to_end(_ending.id)
+
+
+def _keep_compilable(step: Any) -> None:
+    """These hooks break a graph, and Dynamo then passes over a step whose arguments are no tensors."""
+    dynamo = sys.modules.get("torch._dynamo.eval_frame")
+    if dynamo and not _is_pytorchs(step) and inspect.isfunction(own := inspect.unwrap(step)):
+        getattr(dynamo, "always_optimize_code_objects", {})[own.__code__] = True
 
 
 def _is_nested(optimizer: Any) -> bool:
@@ -170,7 +186,7 @@ def _on_subclass(kind: Any, /, **named: Any) -> None:
 
 
 register_optimizer_step_pre_hook(_begin)
-register_optimizer_step_post_hook(_end)
+_ending = register_optimizer_step_post_hook(_end)
 Optimizer.__init_subclass__ = classmethod(_on_subclass)  # type: ignore[assignment,method-assign]
 for _kind in set(descendants(Optimizer)):
     _hook_step_of(_kind)
