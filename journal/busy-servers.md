@@ -80,3 +80,19 @@ What stands in the way:
 | Size | Nothing here has run on more than 64 servers. By the plans, each server sends 2.0 buffers in about 900 pieces up to 512 |
 
 Twice the window for all peers, with deep staging always, took 12.0 and 12.4 s. A queue target that settled eight times as slowly took 13.3. Neither was kept.
+
+## A whole step with the defaults, beside Gloo
+
+This was `39efc4eb`, which also has the server's budget for probes, on 16 other machines. One of them had 50 to 60% of its cores stolen, and was spared before the step in each of the three jobs. Each figure is one run, and no element was wrong.
+
+| | |
+|---|--:|
+| Bare TCP into the median server; the slowest, MB/s | 163; 39 |
+| The limit for 2 GB: two buffers at the median's rate; one at the slowest's | 24.5; 52 s |
+| **A step of 2 GB, in four parts** | **39.4 s** |
+| Its quarters | 11.4, 9.95, 9.77, 8.29 s |
+| A quarter in a new job; with detection off | 10.3; 8.50 s |
+| Gloo, for a quarter | 53.6 s |
+
+That is 5.4 times Gloo's speed, and 1.6 times the first limit. The step beat the second, so that is no true limit here: five servers' TCP was that slow, and the job's busiest server was one of them. So the aim of 1.5 is met by the usual count, and missed by the stricter one.
+Gloo's ring suffers more from one slow machine than it would on even ones, where it once took 16.7 s for a quarter. A second job of Gloo's and a third with the defaults did not fit in the time.
