@@ -30,7 +30,8 @@ For eight NICs that is 37,000 packets a second, and so a path of 245,000. A verd
 Those times are of two or three seeds each, and from before the last change, which made measuring trains four times as rare and heartbeats half as frequent. An idle link's first loss takes that much longer now. The figure at 3,000 needs the transport's window for its own packets too.
 
 On one shared machine, whose timings only guide, four real servers took 1,186, 351 and 178 ms a step at 3,000, 10,000 and 30,000 packets a second, against 1,190, 342 and 131 with detection off. Before, the ratios were 1.2, 2.1 and 2.9.
-At 30,000, further runs gave 140, 151, 188 and 143 against 162 and 142, so **1.10 is not shown there.** A trace had lone losses of payload opening tests, which steady payload now no longer does.
+At 30,000, further runs gave 140, 151, 188 and 143 against 162 and 142, which is too noisy to show 1.10. A trace had lone losses of payload opening tests, which steady payload now no longer does.
+One run of `6a099edc` then took 133 ms against 129, and found 0.5% in 257 to 1,375 ms. At 400,000 a second, which is not scarce, it found four onsets in 36 to 129 ms, and took 54 ms a step against 41. `c39960d5`, in a release build, took 29 to 75 and 43.
 
 On 9 machines with 65 servers, `c622fd30` ended every step, but took 0.5 to 0.7 s against 0.29 with detection off, and left 1 gray link of 24 within 2 s. Its probes were 23% of the packets, nearly all heartbeats. That led to the last change, which was not run there.
 
@@ -59,7 +60,7 @@ A budget that only payload fills was not built, since it leaves idle links and t
 
 ## What is left
 
-- **The crate is not smaller.** The backoff, its price, the ration, the refund, the allowance for small probes and the rules for hosts that are behind are gone, but the gauge is as long. The rules for spare cores stay, since they limit a processor's time and not a path's.
+- **The crate is not smaller:** its source has about 300 lines more than the 6,365 before, and 150 constants for 153. The backoff, its price, the ration, the refund, the allowance for small probes and the rules for hosts that are behind are gone, but the gauge is as long. The rules for spare cores stay, since they limit a processor's time and not a path's.
 - The transport's checks and repeats have a window of their own, and are not charged to this bucket.
 - Servers whose clocks differ do not measure together. While idle, each then takes its 3% or less of the whole tunnel.
 - A job that never pauses keeps its first guess of who shares its path, and follows only changes in a probe's own cost.

@@ -203,3 +203,17 @@ impl Budget {
         if self.has_untold() { std::mem::take(&mut self.untold) } else { Duration::ZERO }
     }
 }
+
+#[test]
+fn a_machine_spends_no_more_on_sending_for_eight_links_than_for_two_unless_a_test_needs_it() {
+    let [two, eight] = [2, 8].map(|links| {
+        let mut budget = Budget::new(Gauge::new(None, 1500, links));
+        budget.gauge.usual = Duration::from_micros(5);
+        budget.refill(Time::ZERO, Share::BetweenCalls);
+        let for_test = budget.allowance(Size::Small, BURST, true);
+        (0..40).for_each(|_| budget.gauge.measure_sending(Duration::from_micros(10)));
+        assert_eq!(budget.allowance(Size::Small, BURST, true), for_test);
+        links as f32 * budget.allowance(Size::Small, BURST, false)
+    });
+    assert!((eight / two - 1.0).abs() < 0.01, "{two}, {eight}");
+}
