@@ -31,7 +31,7 @@ Those times are of two or three seeds each, and from before the last change, whi
 
 On one shared machine, whose timings only guide, four real servers took 1,186, 351 and 178 ms a step at 3,000, 10,000 and 30,000 packets a second, against 1,190, 342 and 131 with detection off. Before, the ratios were 1.2, 2.1 and 2.9.
 At 30,000, further runs gave 140, 151, 188 and 143 against 162 and 142, which is too noisy to show 1.10. A trace had lone losses of payload opening tests, which steady payload now no longer does.
-One run of `6a099edc` then took 133 ms against 129, and found 0.5% in 257 to 1,375 ms. At 400,000 a second, which is not scarce, it found four onsets in 36 to 129 ms, and took 54 ms a step against 41. `c39960d5`, in a release build, took 29 to 75 and 43.
+One run of `6a099edc` then took 1,180, 337 and 133 ms against 1,209, 332 and 129. At 30,000 it found 0.5% in 257 to 1,375 ms. At 400,000 a second, which is not scarce, it found four onsets in 36 to 129 ms, and took 54 ms a step against 41. `c39960d5`, in a release build, took 29 to 75 and 43.
 
 On 9 machines with 65 servers, `c622fd30` ended every step, but took 0.5 to 0.7 s against 0.29 with detection off, and left 1 gray link of 24 within 2 s. Its probes were 23% of the packets, nearly all heartbeats. That led to the last change, which was not run there.
 
