@@ -1,6 +1,6 @@
 # GA13: A scheduler turns off the refusal of a partial optimizer
 
-**State:** mended.
+**State:** partly mended. The silent drop is gone, and two sound loads are still refused.
 
 **Found by.** A tester, who had been asked to break the fixes up to 5308d6aa.
 
