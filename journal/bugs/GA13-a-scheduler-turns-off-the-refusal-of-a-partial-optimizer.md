@@ -12,6 +12,6 @@
 
 The tester also showed two sound loads that are refused, and they still are: one of all the groups and no state, and one whose template has a frozen layer that the save has state for. The reader sees just the same keys from an optimizer that makes its state late, and from a layer that is thawed later. Those would be wrong in silence, which is worse than an error.
 
-**Test.** `test_ga13_` in `python/tests/test_saved_states.py`.
+**Test.** `test_ga13_` in `python/tests/test_saved_states.py`. `test_known_issue_ga13_` there is expected to fail.
 
 **Cost.** As for UR1.

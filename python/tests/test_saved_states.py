@@ -196,6 +196,24 @@ def test_ga13_so_is_one_that_lacks_a_schedulers_settings_too(site):  # noqa: F81
     assert site.run("AB", main) == {"param_groups": [{"lr": 0.1}]}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GA13: the layer may yet be thawed")
+def test_known_issue_ga13_but_not_one_whose_layer_stays_frozen(site):  # noqa: F811
+    def state(names):
+        moments = {it: {"step": torch.ones(())} for it in names}
+        return {"optimizer": {"state": moments, "param_groups": [{"lr": 0.1}]}}
+
+    def main():
+        dcp.save(state("ab"), storage_writer=checkpoint.Writer(site.folder, memory=site.memory))
+        try:
+            dcp.load(state("a"), storage_reader=checkpoint.Reader(site.folder, memory=site.memory))
+        except dcp.CheckpointException as error:
+            return "would leave out" in str(error)
+        return False
+
+    is_refused = site.run("AB", main)
+    assert not is_refused
+
+
 def test_a_save_of_another_model_is_refused(site):  # noqa: F811
     def main():
         model, optimizer = parts("sgd")
