@@ -24,7 +24,7 @@ With `AGENTS=on` an agent runs at each end of each server's cables, and with `AG
 where the faults fall. Only a link that is to be struck then carries its frames one by one.
 It needs Linux 6.6. `power` cuts all of a server's cables, and leaves its agent running.
 
-With `PIN=on` under `spread`, a server's ranks and agents keep to their share of the machine's cores. Use it with
+With `PIN=on` under `spread`, a server's ranks and agents keep to their share of the cores. Use it with
 agents: beside ones that roam, steps took five times as long (journal/agents-at-size.md).
 
 With `WATCHERS=N` the events fall on servers 1 to N, and only those have agents. In a build with

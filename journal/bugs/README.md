@@ -42,7 +42,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [GL3: A NIC that is listed by its address never returns](GL3-a-nic-that-is-listed-by-its-address-never-returns.md).
 - [GL4: A NIC that was missing at the start sends by its neighbour](GL4-a-nic-that-was-missing-sends-by-its-neighbour.md).
 - [GL5: A dead NIC's default MTU bars every replacement](GL5-a-dead-nics-default-mtu-bars-a-replacement.md).
-- [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
 - [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
@@ -51,8 +50,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
 - [LM2: A failure costs the square of the subgroups that have a call open](LM2-a-failure-costs-the-square-of-the-busy-groups.md).
 - [LM4: Subgroups use up a rank's descriptors](LM4-subgroups-use-up-the-descriptors.md).
-- [LM5: Ranks that finish leave a slow one fenced](LM5-ranks-that-finish-fence-a-slow-one.md).
-- [LM6: Checks of paths keep a shared queue full, with the detector off](LM6-checks-of-paths-keep-a-shared-queue-full.md).
 - [NA4: No Python replacement enters a job that has shrunk by nobody](NA4-no-replacement-enters-a-job-that-shrank-by-nobody.md).
 - [NA5: No Python replacement enters a subgroup that has shrunk](NA5-no-replacement-enters-a-shrunk-subgroup.md).
 - [NA10: A refilled store keeps a replacement out of its subgroup](NA10-a-refilled-store-keeps-a-replacement-out-of-a-subgroup.md).
@@ -111,6 +108,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [FB8: Behind a default route or an aggregate, a pulled cable parts two leaves](FB8-behind-a-default-route-a-pulled-cable-parts-for-good.md).
 - [FC10: A preempted run's best model is never joined](FC10-a-preempted-runs-best-model-is-never-joined.md). Partly mended. If the launchers are killed with their watchers, or the run has a name and so no watchers, the pieces stay, and only a `Reader` loads them.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
+- [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
@@ -243,6 +241,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [AE1: gNMI never names a link whose errors come in repeated bursts](AE1-gnmi-misses-bursts-that-recur.md).
 - [AE3: A bad cable that is moved to another port is muted by its old LLDP entry](AE3-a-moved-cable-is-muted.md).
 - [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
+- [AS1: Ranks list every neighbour to look one up, and a large job stops](AS1-ranks-list-every-neighbour.md).
+- [AS2: Keepalives are half of a large job's packets](AS2-keepalives-are-half-of-a-large-jobs-packets.md).
 - [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
 - [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).
@@ -396,6 +396,14 @@ how it was fixed, which test shows it and what the fix cost.
 - [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
 - [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
 - [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
+- [GA11: A requeue passes over the survivor's snapshot](GA11-a-requeue-passes-over-the-survivors-snapshot.md).
+- [GA12: A half-made step with no learning rate is taken twice](GA12-a-step-with-no-learning-rate-is-taken-twice.md).
+- [GA13: A scheduler turns off the refusal of a partial optimizer](GA13-a-scheduler-turns-off-the-refusal-of-a-partial-optimizer.md).
+- [GA14: `recover` refuses graphs that no DDP has touched](GA14-recover-refuses-graphs-that-no-ddp-has-touched.md).
+- [GA15: A rollback's marks have Trainer delete the chosen checkpoint](GA15-a-rollbacks-marks-have-trainer-delete-the-chosen-checkpoint.md).
+- [GA16: A script on a shell's input goes uncounted under `timeout`](GA16-a-script-on-a-shells-input-goes-uncounted.md).
+- [GA17: A kill within a save keeps the watchers from joining](GA17-a-kill-within-a-save-keeps-the-watchers-from-joining.md).
+- [GA18: Forks share entropy that an import has drawn](GA18-forks-share-entropy-that-an-import-has-drawn.md).
 - [GP1: A group joins the job of another store](GP1-a-group-joins-another-stores-job.md).
 - [GP3: A send blocks, streams are shared, and an open call breaks a capture](GP3-cuda-calls-differ-from-nccls.md).
 - [GP4: A destroyed side group keeps the port of its store](GP4-a-destroyed-group-keeps-its-port.md).
@@ -513,6 +521,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
 - [LM1: A large job's roster outgrows the store's entry](LM1-the-roster-outgrows-the-stores-entry.md).
 - [LM3: Under `ulimit -d`, a failed call on a bucket aborts the healthy ranks](LM3-a-failed-call-aborts-under-ulimit-d.md).
+- [LM5: Ranks that finish leave a slow one fenced](LM5-ranks-that-finish-fence-a-slow-one.md).
+- [LM6: Checks of paths keep a shared queue full, with the detector off](LM6-checks-of-paths-keep-a-shared-queue-full.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
 - [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
