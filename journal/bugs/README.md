@@ -43,7 +43,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [GL4: A NIC that was missing at the start sends by its neighbour](GL4-a-nic-that-was-missing-sends-by-its-neighbour.md).
 - [GL5: A dead NIC's default MTU bars every replacement](GL5-a-dead-nics-default-mtu-bars-a-replacement.md).
 - [GP6: A sum on the GPU spoils the capture of a graph](GP6-sums-on-the-gpu-spoil-a-capture.md).
-- [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
@@ -108,10 +107,13 @@ how it was fixed, which test shows it and what the fix cost.
 - [FB8: Behind a default route or an aggregate, a pulled cable parts two leaves](FB8-behind-a-default-route-a-pulled-cable-parts-for-good.md).
 - [FC10: A preempted run's best model is never joined](FC10-a-preempted-runs-best-model-is-never-joined.md). Partly mended. If the launchers are killed with their watchers, or the run has a name and so no watchers, the pieces stay, and only a `Reader` loads them.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
+- [GA13: A scheduler turns off the refusal of a partial optimizer](GA13-a-scheduler-turns-off-the-refusal-of-a-partial-optimizer.md). Partly mended. The silent drop is gone, and two sound loads are still refused.
+- [GA20: The hooks keep an optimizer from being compiled](GA20-the-hooks-keep-an-optimizer-from-being-compiled.md).
 - [GL6: Agents never find a switch that drops frames inside](GL6-agents-never-find-a-switch-that-drops-inside.md).
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
+- [HD3: The hosts' probes slow a job whose network pays by the packet](HD3-probes-slow-a-network-that-pays-by-the-packet.md). Partly mended. Probes keep to one budget for a server. On such a network a gray link is found late, and no detector on hosts can be in time there.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [KB4: A fork or a failed call gives a bucket other pages than a device has registered](KB4-a-registered-bucket-gets-other-pages.md).
 - [KB9: Forked ranks abort in their first backward pass](KB9-forked-ranks-abort-in-their-first-backward-pass.md).
@@ -187,7 +189,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Partly mended. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [Z1001 = HR7: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
-- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up, and probes back off. A shared queue of over a second still fails the first step, and the real run has not been repeated.
+- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Probes keep to a budget from the start, in the simulator and among 65 real servers. The run of 4,096 ranks has yet to confirm it.
 - [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 ## Impossible
@@ -398,12 +400,13 @@ how it was fixed, which test shows it and what the fix cost.
 - [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
 - [GA11: A requeue passes over the survivor's snapshot](GA11-a-requeue-passes-over-the-survivors-snapshot.md).
 - [GA12: A half-made step with no learning rate is taken twice](GA12-a-step-with-no-learning-rate-is-taken-twice.md).
-- [GA13: A scheduler turns off the refusal of a partial optimizer](GA13-a-scheduler-turns-off-the-refusal-of-a-partial-optimizer.md).
 - [GA14: `recover` refuses graphs that no DDP has touched](GA14-recover-refuses-graphs-that-no-ddp-has-touched.md).
 - [GA15: A rollback's marks have Trainer delete the chosen checkpoint](GA15-a-rollbacks-marks-have-trainer-delete-the-chosen-checkpoint.md).
 - [GA16: A script on a shell's input goes uncounted under `timeout`](GA16-a-script-on-a-shells-input-goes-uncounted.md).
 - [GA17: A kill within a save keeps the watchers from joining](GA17-a-kill-within-a-save-keeps-the-watchers-from-joining.md).
 - [GA18: Forks share entropy that an import has drawn](GA18-forks-share-entropy-that-an-import-has-drawn.md).
+- [GA19: A protected checkpoint stops a rollback](GA19-a-protected-checkpoint-stops-a-rollback.md).
+- [GA21: A later global hook fails outside the guard](GA21-a-later-global-hook-fails-outside-the-guard.md).
 - [GP1: A group joins the job of another store](GP1-a-group-joins-another-stores-job.md).
 - [GP3: A send blocks, streams are shared, and an open call breaks a capture](GP3-cuda-calls-differ-from-nccls.md).
 - [GP4: A destroyed side group keeps the port of its store](GP4-a-destroyed-group-keeps-its-port.md).
