@@ -1,6 +1,6 @@
 # Z2701: The detectors of servers that share a bottleneck keep it full
 
-**State:** partly mended. Probes keep to a budget from the start, in the simulator and among 65 real servers. The run of 4,096 ranks has yet to confirm it.
+**State:** partly mended. Probes keep to a budget from the start, and [4,096 ranks make every step](../main-job-within-a-budget.md#3-among-4096-ranks). Heartbeats are still nearly half of such a job's packets.
 
 **How it showed.** Servers were network namespaces, and each host's tunnel carried about 60,000 packets a second. All but six probed only after a loss.
 With 8 servers to a host, 1,024 ranks' steps went from 0.1 s to 1 s and stayed so, and two gray links of four were never left. With 34 to a host, 4,096 ranks made no step. One host's servers gave 402 false verdicts of silence, and its ranks still took every core minutes later.
