@@ -85,10 +85,33 @@ So they gain up to a tenth, and on unequal servers they seem to lose. That was n
 
 **Wrong guesses.** A Xeon's one cache was expected to favour ordinary stores. Sums were expected to wait for memory that a longer prefetch would hide. And deeper staging was expected to ride out a stalled core.
 
+## The rows
+
+These are `c32f8921` and the release `c39960d5`, each built by `pip install .`, unpatched and with its defaults, through PyTorch and with every element checked. Later changes to the probes' budget are not in them.
+`benchmarks/readme/measure.py unequal one-core 4x8 2x8 4x1 step --baseline VENV` ran on a fresh machine like the quiet one, a heat at a time. Its cores waited for the host for 5 s in all during `4x8`, 9 s during `step`, and under 2 s during each other heat.
+[`large-calls.csv`](../benchmarks/reports/large-calls.csv) has every run. A cell has the three rounds in ms, and Open MPI's is of its best algorithm in each.
+
+| | Graywire | The release | Open MPI | Speed over Open MPI's: now; the release | Aim |
+|---|---|---|---|---|---|
+| 25 MiB, 8 + 5 + 3 | 43.4, 36.7, 35.5 | 49.6, 50.7, 49.1 | 49.9, 50.9, 39.6 | 1.36; 1.01 | 1.3: met by the medians, and in one round of three |
+| One core a host | 30.3, 28.4, 32.1 | 37.2, 31.4, 33.3 | 22.3, 23.8, 24.1 | 0.79; 0.71 | 1.0: missed |
+| 4 x 8 | **68.3**, 53.8, 56.1 | 53.8, 61.4, 49.4 | 66.4, 64.3, 62.8 | 1.15; 1.20 | 1.6: missed |
+| 2 x 8 | 25.6, 26.6, 27.6 | 27.1, 25.8, 26.7 | 39.2, 45.0, 44.3 | 1.67; 1.66 | 2.0: missed |
+| 2 GiB in allocated buckets, 2 x 8 | 1,456, 1,477, 1,488 | Not run | 3,084, 3,215, 3,538 | 2.18 | 1,200 ms: missed |
+| The same in ordinary tensors | 2,348, 2,211, 2,228 | 2,258, 2,194, 2,320 | | 1.44; 1.42 | |
+| 4 KiB, 2 x 8 | 0.452, 0.437, 0.409 | 0.402, 0.453, 0.425 | 0.073, 0.069, 0.065 | | No slower: level |
+| 4 KiB, 4 x 1 | 0.321, 0.320, 0.339 | 0.305, 0.364, 0.456 | 0.034, 0.042, 0.041 | | Level |
+| 1 MiB, 2 x 8 | 1.48, **2.07**, 1.81 | 1.47, 1.48, 1.80 | 1.54, 1.56, 1.74 | 0.86; 1.05 | |
+
+- Only the first two rows gained. Nothing here changed what 2 x 8 or 4 x 8 do.
+- **A server held 467 MiB for 256 MiB, where the release held 456 and the aim is 460.** The two already differed by 10 MiB after the calls of 25 MiB. That was not traced, and nor were the slower rounds in bold.
+- On unequal hosts a server held 137 MiB in place of 110, since each rank has a worker.
+- The gain of long turns on 4 x 1 with three cores does not show here: 16.8 ms against 17.0.
+
 ## What stands in the way
 
 | Gap | The measurement | What could close it |
 |---|---|---|
 | One core a host | The kernel takes 15 ms for 650 packets each way, of Open MPI's whole 24.5. Digests and writing the result, which Open MPI does not do, take over 4 | Packets of over 64 KiB, which UDP does not have. [Connected sockets](network-cost.md#the-kernels-floor) would save 1.3 ms |
-| 4 x 8 | Memory allows 42 ms, and the aim is 43 to 50, as Open MPI takes 68 to 80. Tasks and rings are a fifth of a call, in functions of which none has over 0.5% | One staged piece for all of a round's cells, which would spare three quarters of those messages. It was not built |
-| 2 x 8, and 2 GiB | Each aim is within a tenth of what memory allows. The ranks write their results at 85 GB/s between them | [Fewer passes](memory-traffic.md#what-stands-in-the-way) |
+| 4 x 8 | Memory allows 42 ms, and the aim is 40, as Open MPI takes 64. Tasks and rings are a fifth of a call, in functions of which none has over 0.5% | One staged piece for all of a round's cells, which would spare three quarters of those messages. It was not built |
+| 2 x 8, and 2 GiB | Memory allows 20 ms and 1.12 s, and the aims are 22 and 1.2. The ranks write their results at 85 GB/s between them | [Fewer passes](memory-traffic.md#what-stands-in-the-way) |

@@ -51,9 +51,9 @@ Turns are taken only while the plan knows of no fault, since a lost link is know
 
 ## What it costs
 
-- A large server's ranks have a guest's sockets and memory. In a job with one very small server, every rank has up to seven.
+- A large server's ranks have a guest's sockets and memory: a server of the race holds 137 MiB in place of 110. In a job with one very small server, every rank has up to seven.
 - A guest that is stuck holds up its thread, which may be the engine's. A rank with one thread was always exposed to that.
-- 4 KiB may have become up to 8% slower on unequal servers. That is within the noise of the row above.
+- Nothing that could be seen for 4 KiB. A later build took 0.107 ms on 3 + 1 against 0.126, in five jobs of each.
 
 ## What stands in the way
 
