@@ -18,7 +18,11 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [plugin-crowds.md](plugin-crowds.md): what thousands of sessions cost the plugin, and what is left of that.
 - [cost-of-owning-and-saving.md](cost-of-owning-and-saving.md): the fixes of sums and saves beside `c39960d5`.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
-- [last-runs-at-size.md](last-runs-at-size.md): the final code leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
+- [last-runs-at-size.md](last-runs-at-size.md): `f401d804` leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
+- [main-job-within-a-budget.md](main-job-within-a-budget.md): where a step's time went before any budget, and 4,096 ranks after it, with hosts alone and with agents.
+- [one-budget.md](one-budget.md): a server's NICs measure their path together, and share one budget for probes. Where that cannot buy the 200 ms, the step wins.
+- [retry-window.md](retry-window.md): repeats, checks of paths and second copies each need a place in their server's window.
+- [half-steps.md](half-steps.md): after a recovery, old graphs and steps that did not end are refused.
 - [agents-at-size.md](agents-at-size.md): a rig with an agent at both ends of every cable; among 520 ranks their verdicts came in time, and the last sender was late where they took half of the cores.
 - [fewer-bytes.md](fewer-bytes.md): results cross slow links compressed. Denser partial sums and longer naps were built, and lost.
 - [busy-servers.md](busy-servers.md): a server whose processor holds the others back is spared the sums, and where a step's time goes on 64 machines.

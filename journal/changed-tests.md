@@ -2225,3 +2225,24 @@ Testers who wrote none of these changes ruled on them, and on the last table by 
 | The fabric's rig passes `--uplinks withdraw`, and looks for `proto redirect` | The default and the protocol have changed. As strict |
 | The static node's login; `a_script_that_starts_all_the_ranks_...` | Rewritten for FA5's and FA6's rule. Stricter |
 | NCCL's ranks run with `-u` | One test passed only where `PYTHONUNBUFFERED` was set. As strict |
+
+## With the budget for a server's own traffic
+
+Two testers who wrote none of these changes ruled on them by reading. The figures on fresh seeds are their authors'.
+
+| Change | Ruling |
+|---|---|
+| Seed 751 joins `exactly_these_seeds_miss_the_200_ms` | **Looser, and against the rule that a fault test is not changed.** Neither build names that link, among others that lose 30%. An earlier step now ends sooner, so its fault lasts over 200 ms. No fresh seeds were compared |
+| `flows_leave_a_spine_that_loses_much_or_everything` holds the median of seven seeds to 1.5 and all to 2.5, where it held seed 1 to 1.5 | **Looser for that seed,** which went from 1.23 to 1.78. Of 32 fresh ones, 11 reach 1.5 on `1e806cca` and 12 now. About one change of timing in five may still fail it |
+| `a_short_call_among_three_servers_of_eight_nics_is_cheap` is expected to fail, as R9 | **Looser.** Its seed went from 1.13 to 1.28. None of 32 fresh seeds passes on either build |
+| The snapshot `time_to_a_verdict` | **Looser in four cells.** The worst for 5% outward went from 51 to 151 ms. On 160 fresh seeds its ninth decile was 112 before, and 120 on a draft of the budget |
+| Two known issues look through more seeds or links for their bug | Looser as pins. They guard no promise |
+| LM6's simulated test | **Not the test that first failed.** That compared 128 ranks with 16. It now allows 2.5 times the tunnel's time for the packets of the same job on free links, so its bound grows with the build's own waste. It measures 1.97 |
+| The unit tests of the probes' price and refund | They went with those mechanisms. A loss no longer pays for a test |
+| The scripts of LM1, LM5 and LM6 in `audit/repros` | Removed, as for any mended bug. LM6 now has no check on real processes in the tree |
+| The digest of plans | Recorded again, since large jobs' plans changed on purpose. Unequal and spared servers are outside it |
+| The engine's tests that summed after a shrink that timed out now resync | Fair: they pinned FA4. Three in `inheritance.rs` retry in place, so **they no longer cover the default** |
+| `test_an_update_that_was_cut_short_is_refused_until_it_is_loaded` | **Looser on purpose.** `state_dict` now gives a template, which cannot be saved, copied or loaded |
+| The expected failures of FA5, FA6, FC10, KN14 and TR10 have narrower cases | As strict, since the mended cases are plain tests |
+| `test_a_recovery_does_not_wait_for_a_separate_jobs_callback` orders its send | [The test was wrong](bugs/CI2-a-test-took-a-future-for-unfinished.md). No tester has ruled on it |
+| Two cases of `test_tr3_a_launcher_knows_that_its_host_has_left` are gone | They pinned GA11. No tester has ruled on it |

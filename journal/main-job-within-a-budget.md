@@ -56,14 +56,14 @@ Probes double the step. Without them it is still 3.1 times its limit on this set
     NICS=8 DIR/spread HOST,... INDEX 512 DIR --patience 45 '8:2000000:200:20:resync:none,storm@100,leaf@32,power:PIN=on'
 
 That is 65 machines of 8 cores, so a server has one core and eight share a tunnel. **Each column is one run on another set of machines.** The first is [the earlier run](last-runs-at-size.md#2-gray-links-among-4096-ranks-missed), which was not pinned and needed a deadline of 60 s.
-The second build is `c622fd30` with the window for retries. The third is `424fd37f` with the fixes of AS1 and AS2, so it lacks the budget's last changes (`8a92f131` to `95877003`).
+The second build is `c622fd30` with the window for retries. The third is that with `424fd37f`'s other changes and the fixes of AS1 and AS2. It lacks the budget's last changes (`8a92f131` to `95877003`).
 
 | Hosts alone | `f401d804` | With the budget and the window | And with AS1 and AS2 |
 |---|--:|--:|--:|
 | A healthy step of 2 MB: the median; the worst | 11.4 s | 1.2; 4.5 s | **0.73**; 2.6 s |
 | The same with detection off, in two spans | | 1.0 and 0.58 s | Not run |
 | A step among 100 faulty links | 16.0 s | 4.8; 47 s, and then none | **0.97**; 3.7 s |
-| Steps that failed needlessly at 20 s | All | It stopped | **None of 50** |
+| Steps that failed needlessly at 20 s | All | It stopped | **None of 49** |
 | A server that lost power | Not run | Not reached | One step failed on all 4,088 others, which named it. A good one came 2.4 s after its restart |
 | Of 25 dead links, all senders had left within 200 ms; within 2 s | 0; 23 | 0; 0 | 1; 25 |
 | **Of 75 gray links, left within 2 s** | 38 | 1 | **4** |
@@ -74,7 +74,7 @@ The second build is `c622fd30` with the window for retries. The third is `424fd3
 | The machines' echoes among the faults: the median; the slowest 1% | 41 ms | 19; 107 ms | 4; 109 ms |
 | Results; wrong; split | 49,152; 0; 0 | 49,150; 0; 0 | 204,792; 0; 0 |
 
-**The job now makes every step at 20 s, and hosts alone seldom find a gray link within its 2 s.** That is the trade that [the budget](one-budget.md#why-the-200-ms-cannot-be-had-there) chose. A link carries 50 to 130 frames of payload in such an onset, so at 0.5% most onsets lose none.
+**The job now makes every step at 20 s, and hosts alone seldom find a gray link within its 2 s.** That is the trade that [the budget](one-budget.md#why-the-200-ms-cannot-be-had-there) chose. The median link carried 88 frames of payload in its onset, so at 0.5% most onsets lost none.
 A gray link that stays costs these steps little: they took 0.84 s beside the sick leaf.
 
 The second column's stop had nothing to do with probes. A profile on a further set of machines showed ranks reading the table of neighbours. That run was given 5 s for its first step by mistake, and so has only the start.
