@@ -2246,3 +2246,4 @@ Two testers who wrote none of these changes ruled on them by reading. The figure
 | The expected failures of FA5, FA6, FC10, KN14 and TR10 have narrower cases | As strict, since the mended cases are plain tests |
 | `test_a_recovery_does_not_wait_for_a_separate_jobs_callback` orders its send | [The test was wrong](bugs/CI2-a-test-took-a-future-for-unfinished.md). No tester has ruled on it |
 | Two cases of `test_tr3_a_launcher_knows_that_its_host_has_left` are gone | They pinned GA11. No tester has ruled on it |
+| In `test_a_keyless_start_that_has_timed_out_can_be_tried_again` both ranks make the try that times out | **Looser, as the product is.** One rank's lone try could not be told from ST7's skipped trial, and is now refused, with an upgrade step. `test_identity_names.py` has that shape |

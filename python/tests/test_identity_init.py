@@ -46,11 +46,15 @@ class TestInit(launchers.Table):
         site.program(
             "script.py",
             """
-            wait("early-0") if RANK else job("early", 1, variables={"GRAYWIRE_JOIN_TIMEOUT": "1"})
+            if RANK:
+                wait("early-0")
+            job("early", 1, variables={"GRAYWIRE_JOIN_TIMEOUT": "1"})
+            wait("early-1")
             job("sum", 1)
             """,
         )
         site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_KEY="")
+        assert "did not arrive" in site.hear("early-0")[0]
         assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
     def test_a_wrappers_programs_may_run_side_by_side(self, site):
