@@ -7,6 +7,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 ## Open
 
+- [AU5: Several dead rails stall a call, with the detector off](AU5-dead-rails-stall-a-call.md).
 - [BR2: A lost master blinds an exporter that has `--store`](BR2-a-lost-master-blinds-an-exporter-that-has-its-store.md).
 - [BR3: An exit beside the exporter hides the job](BR3-an-exit-beside-the-exporter-hides-the-job.md).
 - [BR4: A full etcd holds up a replacement, and nothing says so](BR4-a-full-etcd-holds-up-a-replacement-unsaid.md).
@@ -189,7 +190,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Partly mended. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [Z1001 = HR7: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
-- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Probes keep to a budget from the start, in the simulator and among 65 real servers. The run of 4,096 ranks has yet to confirm it.
+- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Probes keep to a budget from the start, and [4,096 ranks make every step](../main-job-within-a-budget.md#3-among-4096-ranks). Heartbeats are still nearly half of such a job's packets.
 - [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 ## Impossible
