@@ -93,6 +93,8 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A job that never pauses is now mostly in time at 100 Mbit/s, and a network that loses 0.1% too, but not always. A light loss in the direction that a tenant keeps full cannot be, and other losses beside it are still late.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
+- [AU1: A slow spell blinds a link that is fast again](AU1-a-slow-spell-blinds-a-fast-link.md). Partly mended. A test's trains now end the spell. Until a loss opens one, the path still counts as scarce.
+- [AU2: A mended thin link stays out](AU2-a-mended-thin-link-stays-out.md). Partly mended. It returns, but later than its hold-down allows.
 - [BK2: A replay can change what no digest has](BK2-a-replay-changes-what-no-digest-has.md). Partly mended. A state that is too large to read in each step is still compared in slices.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
@@ -246,6 +248,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
 - [AS1: Ranks list every neighbour to look one up, and a large job stops](AS1-ranks-list-every-neighbour.md).
 - [AS2: Keepalives are half of a large job's packets](AS2-keepalives-are-half-of-a-large-jobs-packets.md).
+- [AU3: Agents hide a sick switch from a light job](AU3-agents-hide-a-sick-switch-from-a-light-job.md).
 - [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
 - [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).

@@ -15,6 +15,10 @@ const FOR_A_FRAME: f32 = 0.01;
 /// The debt may be this much, and as many probes more as payload has frames in a second. Thin
 /// payload shows only a heavy loss of large frames in time, which a few probes confirm.
 const LEAST_CREDIT: f32 = 64.0;
+/// With fewer frames in a second, payload takes over half of one to lose two at 1%.
+const THIN: f32 = 400.0;
+/// Payload that has not moved for so long has paused.
+const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Allowance {
@@ -28,7 +32,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn note_payload(&mut self, now: Time, frames: u32) {
-        if self.carried_at.is_none_or(|at| now - at >= Duration::from_millis(500)) {
+        if self.carried_at.is_none_or(|at| now - at >= PAUSE) {
             (self.recent, self.began_at) = (0.0, now);
         }
         (self.recent, self.carried_at) = (self.recent(now) + frames as f32, Some(now));
@@ -51,6 +55,11 @@ impl Allowance {
 
     pub fn is_spent(&self, now: Time) -> bool {
         self.debt >= self.credit(now)
+    }
+
+    /// Whether payload moves, but too little of it to show a light loss soon.
+    pub fn is_thin(&self, now: Time) -> bool {
+        self.carried_at.is_some_and(|at| now - at < PAUSE) && self.frames(now) < THIN
     }
 
     fn credit(&self, now: Time) -> f32 {

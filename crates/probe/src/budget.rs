@@ -7,7 +7,8 @@
 //!
 //! A path is *scarce* if it cannot both carry the evidence for the deadline and leave the job its
 //! rate. Other servers may share it unseen. But they share it with the job's payload too, so while
-//! that moves, only its frames fill the bucket. Background probes then do little but measure.
+//! that moves, only its frames fill the bucket of a link in service. Background probes then do
+//! little but measure.
 
 use std::time::Duration;
 
@@ -74,6 +75,15 @@ impl Budget {
 
     pub fn is_scarce(&self) -> bool {
         self.is_jammed || self.gauge.is_dear()
+    }
+
+    /// Takes the `spacing` of a long train. If that refutes the gauge, what was spent took less time too.
+    pub fn check_cost(&mut self, spacing: Duration) {
+        let cost = self.gauge.costs[0];
+        if self.gauge.check(spacing) {
+            let part = self.gauge.costs[0].div_duration_f32(cost);
+            (self.debt, self.untold) = (self.debt.mul_f32(part), self.untold.mul_f32(part));
+        }
     }
 
     /// How many of this server's NICs share the bottleneck.
@@ -216,4 +226,38 @@ fn a_machine_spends_no_more_on_sending_for_eight_links_than_for_two_unless_a_tes
         links as f32 * budget.allowance(Size::Small, BURST, false)
     });
     assert!((eight / two - 1.0).abs() < 0.01, "{two}, {eight}");
+}
+
+/// AU1, with the times of a real link that went from 1 to 200 Mbit/s.
+#[test]
+fn two_fast_trains_in_a_row_end_a_slow_spell_and_one_does_not() {
+    use crate::gauge::{Round, Timing};
+    let [fast, slow, usual] = [4, 760, 1416].map(Duration::from_micros);
+    let mut budget = Budget::new(Gauge::new(None, 1500, 4));
+    budget.gauge.measure(Size::Small, slow);
+    let round = Round { timing: Timing::Padded, took: 16 * usual, echoes: 16, is_by_bytes: false };
+    budget.gauge.measure_round(round, Duration::ZERO);
+    budget.spend(Size::Small, 320);
+    let mut is_scarce_after = |spacing| {
+        budget.check_cost(spacing);
+        budget.gauge.measure(Size::Small, spacing);
+        budget.gauge.set_usual(usual);
+        assert_eq!(budget.allows_test(Priority::Usual), !budget.is_scarce());
+        budget.is_scarce()
+    };
+    assert_eq!([slow, fast, slow, fast].map(&mut is_scarce_after), [true; 4]);
+    assert!(!is_scarce_after(fast));
+    (0..7).for_each(|_| budget.gauge.measure(Size::Small, slow));
+    assert!(budget.is_scarce());
+}
+
+/// AU1. Until a loss has opened a test, only the rare short trains measure.
+#[test]
+#[should_panic(expected = "still scarce")]
+fn known_issue_short_trains_are_slow_to_end_a_slow_spell() {
+    let mut budget = Budget::new(Gauge::new(None, 1500, 4));
+    for micros in [760, 760, 760, 4, 4] {
+        budget.gauge.measure(Size::Small, Duration::from_micros(micros));
+    }
+    assert!(!budget.is_scarce(), "still scarce");
 }

@@ -23,6 +23,8 @@ const DEAR: Duration = Duration::from_micros(65);
 const SAMPLES: usize = 7;
 /// A train that waited for longer than those of so many servers would take has met something else.
 const MOST_SERVERS: u32 = 8;
+/// Long trains that come so many times closer together than they should are on a path that has changed.
+const FAR_FASTER: u32 = 16;
 
 /// How a train that leaves with those of the other NICs measures the path.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,6 +88,12 @@ pub(crate) struct Gauge {
     wait: Duration,
     /// How many small probes have the bytes of a full one.
     small_in_full: u32,
+    /// Whether the last long train was far faster than the estimate allows.
+    was_refuted: bool,
+    /// Whether this NIC has found the path fast again, and most of the others have yet to.
+    is_ahead: bool,
+    /// Whether it has ever dropped what it had measured.
+    pub has_started_afresh: bool,
 }
 
 impl Gauge {
@@ -105,7 +113,29 @@ impl Gauge {
             wait: if rate.is_some() { Duration::ZERO } else { LEAST_COST * links as u32 },
             timed_cost: LEAST_COST,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
+            was_refuted: false,
+            is_ahead: false,
+            has_started_afresh: false,
         }
+    }
+
+    /// Takes the `spacing` of a long train. Nothing passes faster than its bottleneck, so two in a row
+    /// that are far faster refute all that was measured. It then starts afresh, and says so.
+    pub fn check(&mut self, spacing: Duration) -> bool {
+        let is_refuted = self.is_dear() && spacing.max(self.sending) * FAR_FASTER < self.costs[0];
+        if !(std::mem::replace(&mut self.was_refuted, is_refuted) && is_refuted) {
+            return false;
+        }
+        let fresh = Self::new(None, self.small_in_full as usize * SMALL_BYTES, self.links as usize);
+        *self = Self { sending: self.sending, is_ahead: true, has_started_afresh: true, ..fresh };
+        self.usual = self.own();
+        true
+    }
+
+    /// Takes the median of what the server's NICs have found. A scarce path's trains are rare, so that may be old.
+    pub fn set_usual(&mut self, usual: Duration) {
+        self.is_ahead &= usual > DEAR && self.own() <= DEAR;
+        self.usual = if self.is_ahead { self.own() } else { usual };
     }
 
     /// Takes the spacing of a train's echoes. A wait for a core only ever adds to it, so the estimate is low,

@@ -20,7 +20,7 @@ impl Prober {
     pub fn handle_local(&mut self, now: Time, bytes: [u8; LIVENESS_CHECK_BYTES]) {
         if let Some((kinds, spent)) = self.judge.siblings.handle_report(bytes, &self.map) {
             self.judge.budget.charge(spent);
-            self.judge.budget.gauge.usual = self.judge.siblings.usual_cost();
+            self.judge.budget.gauge.set_usual(self.judge.siblings.usual_cost());
             self.judge.open_controls(now, kinds);
             self.judge.reconsider(now);
             if !self.is_on_duty() && self.judge.has_work() {
