@@ -123,6 +123,8 @@ impl Connection {
     }
 
     fn new(socket: TcpStream, stage: ConnectionStage, target: Option<(Process, usize)>) -> Self {
+        // A close may be a reset, which would discard a goodbye that was waiting for an acknowledgement.
+        let _ = socket.set_nodelay(true);
         Self {
             socket: Unshared::new(socket),
             stage,

@@ -29,8 +29,6 @@ pub struct Will<const BYTES: usize> {
 
 impl<const BYTES: usize> Will<BYTES> {
     pub fn new(connection: &TcpStream, text: [u8; BYTES], void: [u8; BYTES]) -> io::Result<Self> {
-        // If the executor ends with anything unread, the kernel discards what it has yet to send.
-        connection.set_nodelay(true)?;
         let (input, output) = UnixStream::pair()?;
         let input = Unshared::new(input);
         let executor = spawn_tail(BYTES, output.as_fd(), connection.as_fd())?;

@@ -529,3 +529,18 @@ fn a_ranks_keepalives_do_not_grow_with_its_connections() {
         }
     }
 }
+
+/// With something unread a close is a reset, which discards whatever the kernel has held back.
+#[test]
+fn a_goodbye_is_not_held_behind_an_unacknowledged_confirmation() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    rustix::net::sockopt::set_tcp_quickack(&*pair.listener.connections[0].socket, false).unwrap();
+    pair.hear();
+    pair.dialler.update(Credentials { key: KEY, own: DIALLER, votes: Votes::default() }, true);
+    // The listener's status is unread.
+    pair.dialler = Pair::proving().dialler;
+    pair.serve_until(|it| it.connections.is_empty());
+    let sighting = pair.inbox.pop();
+    assert!(matches!(sighting, Some(Sighting::Exit(DIALLER, Exit { is_clean: true, .. }))));
+}
