@@ -248,6 +248,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
 - [AS1: Ranks list every neighbour to look one up, and a large job stops](AS1-ranks-list-every-neighbour.md).
 - [AS2: Keepalives are half of a large job's packets](AS2-keepalives-are-half-of-a-large-jobs-packets.md).
+- [AT1: A close just after a handshake passes for a crash](AT1-a-close-in-mid-handshake-passes-for-a-crash.md).
 - [AU3: Agents hide a sick switch from a light job](AU3-agents-hide-a-sick-switch-from-a-light-job.md).
 - [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
