@@ -13,3 +13,6 @@
 **Test.** `a_mended_thin_link_returns_though_the_job_never_pauses` in `crates/probe/tests/thin.rs`. At 3 Mbit/s the link returns after 12 s, and had not after 20. `known_issue_it_stays_out_for_longer_than_its_hold_down` has what is left.
 
 **What is left.** A return takes 3,000 clean probes. One real run at 10 Mbit/s took 2.7 s, on a loaded machine. A larger share would be taken from the job wherever NICs share the path.
+
+**After a slow spell** (the tester's AU2b), a link that was fast again stayed out too, and under agents for good, since a watched path is measured only at first. The trains of its return now [refute the gauge](AU1-a-slow-spell-blinds-a-fast-link.md). Three real runs took 0.9 to 4.3 s.
+After a spell that was under 16 times slower, a watched link keeps its old figure for what all NICs cost together.

@@ -83,3 +83,16 @@ fn a_watched_link_with_little_payload_is_still_found_in_time() {
     let times = Vec::from_iter((0..8).map(time));
     assert!(times.iter().all(|&it| it < 200), "late: {times:?}");
 }
+
+/// AU4. A rank believes a paused agent for 2 s, in which only payload can show a loss.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_moderate_payload_alone_shows_a_loss_late() {
+    for seed in 0..8 {
+        let (mut job, calls) = (job(200, seed), (50, 20_000));
+        job.star.hosts.iter_mut().for_each(|it| it.prober.set_watched(true));
+        step(&mut job, calls, true, 1000);
+        job.star.faults[0] = down(0.005);
+        assert!(step(&mut job, calls, true, 200) < 200, "late on seed {seed}");
+    }
+}
