@@ -96,6 +96,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [AU1: A slow spell blinds a link that is fast again](AU1-a-slow-spell-blinds-a-fast-link.md). Partly mended. A test's trains now end the spell. Until a loss opens one, the path still counts as scarce.
 - [AU2: A mended thin link stays out](AU2-a-mended-thin-link-stays-out.md). Partly mended. It returns, but later than its hold-down allows.
 - [AU4: A paused agent blinds its ranks](AU4-a-paused-agent-blinds-its-ranks.md). Partly mended. A link with thin payload is probed whatever its agents say. One with more relies on that payload for up to 2 s.
+- [AU6: Under agents, an idle job takes a mended link back late](AU6-under-agents-an-idle-job-takes-a-link-back-late.md). Partly mended. It has not shown since, but its cause was never proved.
 - [BK2: A replay can change what no digest has](BK2-a-replay-changes-what-no-digest-has.md). Partly mended. A state that is too large to read in each step is still compared in slices.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
