@@ -8,8 +8,9 @@ One machine shows what probes cost behind a tunnel, but its links have no delay 
 2. What does each change gain there? A rig on one machine charges a fixed price for a packet, while these tunnels take the servers' own cores and carry trains whole.
 3. After the changes: what does a step of 2 GB take on 16 and on 64 machines, in turn with `c39960d5`, beside Gloo's and the bare network's?
 4. Do 4,096 ranks make every step with a deadline of 20 s, through gray links, a sick leaf and a lost server? How soon are gray links left, by hosts alone and with agents?
+5. What does a whole step of 2 GB take at full size with the defaults, and where does its time go? None has yet been completed there.
 
-Sixteen machines of four cores answer the first two. The last takes 65 of eight cores, as before, so that the runs compare.
+Sixteen machines of four cores answer the first two. The fourth takes 65 of eight cores, as before, so that the runs compare. The last takes 512 of three cores, the fewest that hold the job.
 
 ## 1. Before: `1e806cca` on 16 machines
 
