@@ -20,6 +20,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, whose steps take 2.3 and 5.2 times as long; among 4,096 real ranks on full cores, most gray links were not left.
 - [last-runs-at-size.md](last-runs-at-size.md): `f401d804` leaves three times as many gray links among 4,096 ranks, and its probes make steps on tunnels 2.5 times as long.
 - [main-job-within-a-budget.md](main-job-within-a-budget.md): where a step's time went before any budget, and 4,096 ranks after it, with hosts alone and with agents.
+- [main-job-after-the-budget.md](main-job-after-the-budget.md): a whole step takes 31 s on 16 machines, 78 on 64 and 120 on 500, and the slowest machines set the pace.
 - [one-budget.md](one-budget.md): a server's NICs measure their path together, and share one budget for probes. Where that cannot buy the 200 ms, the step wins.
 - [retry-window.md](retry-window.md): repeats, checks of paths and second copies each need a place in their server's window.
 - [half-steps.md](half-steps.md): after a recovery, old graphs and steps that did not end are refused.
