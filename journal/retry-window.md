@@ -81,3 +81,4 @@ A fixed delay of 8 ms, for only those trains that do not ask for an answer, made
 - Each session of the NCCL plugin has a window of its own, so a process with thousands has no bound from this. They still slow with their number.
 - The probes' budget is not charged for retries. `Counters::own_packets` counts them for that.
 - An urgent message takes with it the checks that wait in its flow, and a check that is withdrawn has its flow's other messages sent again. Neither takes a place.
+- Several rails that die at once are left slowly with detection off, and steps may fail ([AU5](bugs/AU5-dead-rails-stall-a-call.md)).
