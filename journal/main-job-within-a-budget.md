@@ -80,7 +80,7 @@ A gray link that stays costs these steps little: they took 0.84 s beside the sic
 
 The second column's stop had nothing to do with probes. A profile on a further set of machines showed ranks reading the table of neighbours. That run was given 5 s for its first step by mistake, and so has only the start.
 
-### With agents
+### With agents on one server of each machine
 
 On the third column's machines, one server of each had agents at both ends of its eight cables (`AGENTS=on:WATCHERS=64`), and the faults fell on those 64. The ranks had their defaults.
 
@@ -95,5 +95,22 @@ No verdict was false, and none of 90,112 results was wrong or split. The machine
 
 **So the target of 99 links in 100 within 200 ms is met for the verdict, and missed for the last sender.** The same few servers were last: one for 17 of 48 gray links, and another for 30 of the leaf's 32. The worst machine had over half of its cores stolen, and agents take 0.6 of their server's only core.
 Steps were slow beside those verdicts, at 2.6 s and up to 16 s, and **one failed needlessly,** since a starved rank [shortened its deadline](bugs/KN27-steps-fail-with-no-grave-fault.md). A server sent six times the packets for each MB during the storm. By reading, each verdict and each return is flooded in 40 to 100 messages a server, which was not traced.
+
+### With agents on every server
+
+Agents take half of a core, so this run gave each server two, on 129 machines of eight. That shows whether cores were what the last sender lacked. The build is `feadc611`, the ranks had their defaults, and it is one run.
+
+| Within 200 ms of the onset; the median | 75 gray links | 25 dead ones | A sick leaf's 32 |
+|---|--:|--:|--:|
+| **The agent's verdict** | **75; 51 ms** | 25; 90 ms | 31; 58 ms |
+| Half of the servers had left | 74; 65 ms | 25; 105 ms | 30; 124 ms |
+| 90% had | 74; 77 ms | 24; 115 ms | 11; 212 ms |
+| **All senders had** | **12; 329 ms** | 1; 353 ms | 0; 1,728 ms |
+| No payload crossed the link after 200 ms | 75 | 24 | 30 |
+
+Steps took 1.0 s while healthy, and 1.1 s among the faults, at worst 3.2. None failed needlessly, and no verdict was false. A server that lost power failed one step, and a good one came 2.1 s after its restart. None of 200,696 results was wrong or split.
+
+**The last sender is still late.** Three servers of one machine were last for 44 of the 75, and one of them for 29 of the leaf's 32. The worst machine had 64% of its cores stolen. The machines' own echoes took 3 ms at the median, 58 at the slowest 1% and up to 501.
+So these machines cannot show the 200 ms for all 512, and we have not shown that better ones would.
 
 A server sent to up to 1,287 NICs in one span, which is more than Linux's table of neighbours holds by default. The rig's entries are static, so that limit has still not been met.
